@@ -1,6 +1,7 @@
 """Real grpcio servers behind the real proxies. No handler may take a cut upload for a whole one."""
 
 import asyncio
+import itertools
 import json
 import subprocess
 import time
@@ -554,8 +555,10 @@ def test_a_long_trailer_arrives_whole_or_fails_its_call() -> None:
     run(test, style="threads")
 
 
-def test_idle_calls_do_not_each_keep_their_server_busy() -> None:
-    calls, settings, ack = 1_000, b"\0\0\0\4\0\0\0\0\0", b"\0\0\0\4\1\0\0\0\0"
+# Up to 64 calls are each probed every 0.35 s, so that a frozen server ends them in 2 s. More calls share those probes.
+@pytest.mark.parametrize("calls", [1, 20, 1_000])
+def test_idle_calls_do_not_each_keep_their_server_busy(calls: int) -> None:
+    settings, ack = b"\0\0\0\4\0\0\0\0\0", b"\0\0\0\4\1\0\0\0\0"
     probes: list[float] = []
     opened = asyncio.Semaphore(0)
 
@@ -578,11 +581,14 @@ def test_idle_calls_do_not_each_keep_their_server_busy() -> None:
             uploads = [rig.upload() for _ in range(calls)]
             for _ in uploads:
                 await opened.acquire()
-            began = time.monotonic()
-            await asyncio.sleep(4)
-            each = sum(at > began for at in probes) / calls
-            assert each <= 4 * (time.monotonic() - began)
-            if each > 1:
-                pytest.fail(f"each call was probed {each} times")
+            ticks, began = [time.monotonic()], time.monotonic() + 0.5
+            while ticks[-1] < began + 4:
+                await asyncio.sleep(0.01)
+                ticks.append(time.monotonic())
+            # If this server stalls and answers a probe 0.1 s late, the proxy rightly probes every call.
+            stalls = sum(later - earlier > 0.05 for earlier, later in itertools.pairwise(ticks))
+            intervals = 1 + (ticks[-1] - began) / 0.35
+            most = min(calls * intervals, 64 * intervals + calls * stalls)
+            assert sum(at > began for at in probes) <= most
 
     asyncio.run(main())

@@ -1,11 +1,13 @@
-//! What the tests of every crate share: the marks of open bugs, ways to run one test apart from the others, and a slow relay.
+//! What the tests of every crate share: the marks of open bugs, ways to run one test apart from the others, a stopwatch, and a slow relay.
 //!
 //! An open bug is named as its file in `journal/` is, without `.md`. Its test asserts the right behaviour, so that
 //! whoever mends the bug only takes the mark away.
 
 #[cfg(feature = "certificates")]
 pub mod certificates;
+mod stopwatch;
 
+use std::any::Any;
 use std::fmt::Debug;
 use std::io::{Read, Seek, Write};
 use std::net::{SocketAddr, UdpSocket};
@@ -14,6 +16,8 @@ use std::panic::{self, AssertUnwindSafe};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{env, io, thread};
+
+pub use stopwatch::Stopwatch;
 
 /// Set in a process that was started for one test.
 const APART: &str = "LANEBREAK_TEST_APART";
@@ -31,10 +35,13 @@ pub fn expect_failure(bug: &str, reason: &str, test: impl FnOnce()) {
             "{bug} no longer shows: make this an ordinary test, and close the bug as CONTRIBUTING.md says"
         );
     };
-    let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-    let message = message.unwrap_or_default();
+    let message = message_of(&panic);
     assert!(message.contains(reason), "{bug} should fail with {reason:?}, but failed with {message:?}");
     report("EXPECTED FAILURE", bug);
+}
+
+fn message_of(panic: &Box<dyn Any + Send>) -> &str {
+    panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied()).unwrap_or_default()
 }
 
 /// Marks an open bug that makes a `figure` too large. Its `limits` are the most that would be right, and a ceiling that keeps the
@@ -171,6 +178,16 @@ fn run_again(wrapper: &[&str], case: Option<&str>) -> Result<(), String> {
     }
 }
 
+/// As [`UdpSocket::recv_from`]. With a timeout, that fails if the process is stopped and continued, and this does not.
+pub fn receive(socket: &UdpSocket, packet: &mut [u8]) -> io::Result<(usize, SocketAddr)> {
+    loop {
+        match socket.recv_from(packet) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            result => return result,
+        }
+    }
+}
+
 /// A request of this many bytes fits in one packet, and no other packet of a call is as long.
 pub const HELD_BYTES: usize = 600;
 
@@ -179,7 +196,7 @@ pub fn hold_a_request(relay: UdpSocket, server: SocketAddr, late: Duration) {
     relay.set_read_timeout(Some(Duration::from_secs(3))).expect("the timeout is not zero");
     thread::spawn(move || {
         let (mut packet, mut caller) = ([0; 2_000], server);
-        while let Ok((length, from)) = relay.recv_from(&mut packet) {
+        while let Ok((length, from)) = receive(&relay, &mut packet) {
             if length >= HELD_BYTES {
                 thread::sleep(late);
                 return drop(relay.send_to(&packet[..length], server));

@@ -3,6 +3,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Barrier, mpsc};
 
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+use rustix::time::{ClockId, clock_gettime};
+
 use super::*;
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -47,6 +50,23 @@ fn handlers_that_only_compute_take_turns() {
     })();
     // A thread may be found asleep in a page fault, or be kept from its core for long.
     assert!(crowded.load(SeqCst) < 10, "{crowded:?} of 40 began beside three others");
+}
+
+/// One core finishes ten of these in a [`SHARING_DELAY`], and each earns a further thread.
+#[test]
+fn quick_handlers_that_only_compute_get_no_more_threads_than_they_earn() {
+    let (running, crowded) = (AtomicUsize::new(0), Arc::new(AtomicUsize::new(0)));
+    let (counted, mut one_core) = (crowded.clone(), CpuSet::new());
+    one_core.set(sched_getcpu());
+    sched_setaffinity(None, &one_core).unwrap();
+    run_all(&pool(1), 400, move || {
+        counted.fetch_add(usize::from(running.fetch_add(1, SeqCst) >= 3 + 10), SeqCst);
+        let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let until = used() + SHARING_DELAY / 10;
+        spin_until(|| used() > until);
+        running.fetch_sub(1, SeqCst);
+    })();
+    assert!(crowded.load(SeqCst) < 100, "{crowded:?} of 400 began beside thirteen others");
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! The threads that help to send a wide step.
 
+use std::process::Command;
 use std::sync::{Arc, Mutex};
 
-use lanebreak_test_support::in_own_process;
+use lanebreak_test_support::{in_own_network, skip};
 use rustix::process::{getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity};
 
@@ -14,9 +15,19 @@ fn cores_of(thread: Pid) -> Option<Vec<usize>> {
     Some((0..CpuSet::MAX_CPU).filter(|&core| cores.is_set(core)).collect())
 }
 
+/// Sends are shared only if they are slow. Each one here passes 1,000 rules of a firewall, so that they are slow on any machine.
+fn slow_down_sends() -> bool {
+    let chain = "add table ip t; add chain ip t c { type filter hook output priority 0; }";
+    let rules = format!("{chain}{}", "; add rule ip t c counter".repeat(1_000));
+    Command::new("nft").arg(rules).status().is_ok_and(|status| status.success())
+}
+
 #[test]
 fn a_wide_step_starts_send_threads_on_separate_cores_and_the_close_ends_them() {
-    in_own_process(|| {
+    in_own_network(|| {
+        if !slow_down_sends() {
+            return skip("it needs nft");
+        }
         let started = Arc::new(Mutex::new(Vec::new()));
         let enlisted = started.clone();
         let caller = bind(builder().on_thread_start(move |_| {
@@ -29,20 +40,15 @@ fn a_wide_step_starts_send_threads_on_separate_cores_and_the_close_ends_them() {
         let own = cores_of(gettid()).unwrap();
         let niceness = getpriority_process(None).unwrap();
         setpriority_process(None, 19).unwrap();
-        // Sends are shared only if they are slow, as those of two packets are, and if the caller is not behind with its replies.
-        let step = || {
-            (0..50).for_each(|_| _ = caller.call(peer(1), "echo", "").wait().unwrap());
-            let request = |nth| payload(1_500 + nth);
-            let replies = caller.step((1..255).map(|nth| (peer(nth), "echo", request(nth)))).wait();
-            assert!(replies.into_iter().map(Result::unwrap).eq((1..255).map(request)));
-        };
-        (0..20).for_each(|_| step());
+        // Lone calls teach the caller how long a send takes.
+        (0..50).for_each(|_| _ = caller.call(peer(1), "echo", "").wait().unwrap());
+        for _ in 0..20 {
+            let replies = caller.step((1..255).map(|nth| (peer(nth), "echo", payload(nth)))).wait();
+            assert!(replies.into_iter().map(Result::unwrap).eq((1..255).map(payload)));
+        }
         let threads = || started.lock().unwrap().clone();
         let has_one_core = std::thread::available_parallelism().unwrap().get() == 1;
-        eventually("send threads", || {
-            step();
-            threads().is_empty() == has_one_core
-        });
+        eventually("send threads", || threads().is_empty() == has_one_core);
         eventually("separate shares of our cores", || {
             let mut cores = Vec::from_iter(threads().into_iter().filter_map(cores_of).flatten());
             cores.sort_unstable();

@@ -107,8 +107,6 @@ fn streams_go_on_when_a_router_gives_their_client_another_address() {
             assert!(shell(&translate_to(ip)));
             for is_new in [false, true] {
                 if is_new {
-                    // This thread may have another session than the trunk. A call ends only once its session has moved.
-                    calling.ping(serving.address(), "").await.unwrap();
                     let (requests, outgoing) = channel();
                     let mut responses = client.open(outgoing).await.unwrap();
                     assert_eq!(responses.recv().await.unwrap().unwrap(), ip);

@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use futures_util::FutureExt;
+use lanebreak_test_support::Stopwatch;
 use tokio::sync::mpsc;
 
 use crate::*;
@@ -131,18 +132,23 @@ async fn quick_patient_streams_take_a_call_each_and_keep_no_place() {
 /// Whatever their methods.
 #[tokio::test]
 async fn idle_streams_share_the_calls_of_one() {
-    let (pair, calls) = (Pair::new(), Arc::<AtomicU64>::default());
+    let (pair, calls) = (Pair::new(), Arc::<std::sync::Mutex<Vec<u8>>>::default());
     pair.serving.handle("hang", Server::new(|_| std::future::pending()).handler());
     let counted = calls.clone();
-    let relay = pair.relay_with(move |kind| {
-        (counted.fetch_add((kind == FETCH).into(), SeqCst), (Duration::ZERO, true)).1
-    });
+    let relay = pair.relay_with(move |kind| (counted.lock().unwrap().push(kind), (Duration::ZERO, true)).1);
     let client = client_through(&relay);
     let clients = [client.clone(), client.with_method("hang")];
     let mut streams = join_all(clients.iter().cycle().take(200).map(|client| client.stream("hang"))).await;
-    let (began, before) = (Instant::now(), calls.load(SeqCst));
-    sleep(LONG).await;
-    assert!(calls.load(SeqCst) - before <= 2 + began.elapsed().as_millis() as u64 / 350);
+    let rest = async || {
+        let (began, before) = (Instant::now(), calls.lock().unwrap().len());
+        sleep(LONG).await;
+        let (kinds, most) = (calls.lock().unwrap()[before..].to_vec(), 2 + began.elapsed().as_millis() / 350);
+        assert!(kinds.iter().filter(|&&kind| kind == FETCH).count() <= most as usize, "{kinds:?}");
+        (kinds, most as usize)
+    };
+    // At first the client also confirms the streams that it has opened. Later it says more only while a fetch is late.
+    let (_, watch, (kinds, most)) = (rest().await, Stopwatch::start(), rest().await);
+    watch.unless_stalled(Duration::from_millis(50), || assert!(kinds.len() <= most, "{kinds:?}"));
     assert!(streams.iter_mut().all(|stream| stream.as_mut().unwrap().recv().now_or_never().is_none()));
 }
 

@@ -114,6 +114,21 @@ fn lines_that_are_added_once_make_a_new_version() {
 }
 
 #[test]
+fn lines_that_are_added_once_fail_a_push_that_is_running() {
+    for name in ["model/index", "model/log"] {
+        let (host, other) = (Host::slow_server(), Host::server(builder()));
+        // The push needs two seconds of its link, so it is still running after a stall of the machine.
+        write(host.path("model/more"), 24 * MIB);
+        append(&host.path(name), b"first\n");
+        let push = host.push(&other, "model", "pushed/copy");
+        has_begun(&push);
+        append(&host.path(name), b"last\n");
+        let result = finish(push);
+        assert!(matches!(result, Err(TransferError::Changed)), "{name}: {result:?}");
+    }
+}
+
+#[test]
 fn a_file_with_a_logs_name_that_is_replaced_by_a_longer_one_makes_a_new_version() {
     is_a_new_version("model/metrics.json", |path| {
         assert!(sh(path.parent().unwrap(), "echo other and longer > ../next && mv ../next metrics.json"));

@@ -1,0 +1,129 @@
+//! Time as the machine had it: a stopwatch that stands still while any of the test's cores does.
+//!
+//! A hypervisor may take a core away for 100 ms at a time, and a test of a time limit then measures the hypervisor. So a thread
+//! on each core sleeps in short ticks, and notes whenever it wakes late. On a calm machine none does, and a limit is as strict as
+//! on the real clock. As root those threads have a real-time priority, so a product that hogs its cores is not excused.
+
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::{LazyLock, Mutex, MutexGuard};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// How long a watching thread sleeps, and how late it may wake.
+const TICK: Duration = Duration::from_millis(2);
+
+#[derive(Default)]
+struct Stalls {
+    past: Vec<Range<Instant>>,
+    /// When each core's thread should wake next.
+    due: Vec<Instant>,
+}
+
+static STALLS: LazyLock<Mutex<Stalls>> = LazyLock::new(|| {
+    let allowed = sched_getaffinity(None).unwrap();
+    let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
+    let start = |(nth, core)| (thread::spawn(move || watch(nth, core)), Instant::now()).1;
+    Mutex::new(Stalls { past: Vec::new(), due: cores.enumerate().map(start).collect() })
+});
+
+fn stalls() -> MutexGuard<'static, Stalls> {
+    STALLS.lock().unwrap()
+}
+
+#[allow(unsafe_code)]
+fn watch(nth: usize, core: usize) {
+    let mut only = CpuSet::new();
+    only.set(core);
+    sched_setaffinity(None, &only).unwrap();
+    // SAFETY: the pointer is to a local. The call fails without privilege, and the thread keeps its usual priority.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO, &libc::sched_param { sched_priority: 1 }) };
+    loop {
+        let (mut stalls, now) = (stalls(), Instant::now());
+        let due = std::mem::replace(&mut stalls.due[nth], now + TICK);
+        if now > due + TICK {
+            stalls.past.push(due..now);
+        }
+        drop(stalls);
+        thread::sleep(TICK);
+    }
+}
+
+/// How much of `within` lies in at least one of `spans`.
+fn covered(mut spans: Vec<Range<Instant>>, Range { start: mut from, end }: Range<Instant>) -> Duration {
+    spans.sort_by_key(|span| span.start);
+    let new_part = |span: &Range<Instant>| {
+        let part = span.end.min(end).saturating_duration_since(span.start.max(from));
+        from = from.max(span.end);
+        part
+    };
+    spans.iter().map(new_part).sum()
+}
+
+/// Use it for "at most so long". For "at least so long" use [`Instant`], which no stall can make too short.
+#[derive(Clone, Copy, Debug)]
+pub struct Stopwatch(Instant);
+
+impl Stopwatch {
+    /// The first one of a process starts a thread for each core.
+    pub fn start() -> Self {
+        LazyLock::force(&STALLS);
+        Self(Instant::now())
+    }
+
+    /// The time since the start for which all cores ran.
+    pub fn elapsed(self) -> Duration {
+        self.until(Instant::now())
+    }
+
+    /// The same, up to an earlier moment.
+    pub fn until(self, end: Instant) -> Duration {
+        end.saturating_duration_since(self.0) - self.stalled_in(self.0..end)
+    }
+
+    /// The time since the start for which some core stood still.
+    pub fn stalled(self) -> Duration {
+        self.stalled_in(self.0..Instant::now())
+    }
+
+    /// The same for a part of that time.
+    pub fn stalled_in(self, span: Range<Instant>) -> Duration {
+        let (stalls, now) = (stalls(), Instant::now());
+        let present = stalls.due.iter().filter(|&&due| now > due + TICK).map(|&due| due..now);
+        let spans =
+            present.chain(stalls.past.iter().filter(|stall| stall.end > span.start).cloned()).collect();
+        drop(stalls);
+        covered(spans, span)
+    }
+
+    /// Runs assertions that need the machine to keep time, such as that a call beats its deadline. If they fail after the
+    /// machine has stood still for longer than the `slack` that they leave, that says nothing of the product, and they are
+    /// reported as skipped. Assert outside of this whatever must hold on any machine.
+    pub fn unless_stalled<T>(self, slack: Duration, judge: impl FnOnce() -> T) -> Option<T> {
+        match (catch_unwind(AssertUnwindSafe(judge)), self.stalled()) {
+            (Ok(result), _) => return Some(result),
+            (Err(panic), stalled) if stalled <= slack => resume_unwind(panic),
+            (Err(panic), stalled) => {
+                let failure =
+                    String::from_iter(crate::message_of(&panic).chars().take(100)).replace('\n', " ");
+                crate::skip(&format!(
+                    "the machine stood still for {stalled:.1?}, so this is not judged: {failure}"
+                ));
+            }
+        }
+        None
+    }
+
+    /// Sleeps until it shows `time`.
+    pub fn sleep_until(self, time: Duration) {
+        while let Some(rest) = time.checked_sub(self.elapsed()) {
+            thread::sleep(rest);
+        }
+    }
+}
+
+#[cfg(test)]
+#[path = "stopwatch_tests.rs"]
+mod tests;
