@@ -16,12 +16,12 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use cap_std::fs::{Dir, MetadataExt as _, OpenOptions, OpenOptionsExt};
-use rustix::fs::{Gid, Mode, OFlags, Uid, fchmod, fchown};
+use rustix::fs::{Gid, Mode, OFlags, Uid, fchmod, fchown, fcntl_setfl};
 
 use crate::common::descriptors::{is_shortage, succeeds};
 use crate::disk::commit::start_again;
 use crate::disk::draft_id::{Writer, may_be_read, new_id, writer_of};
-use crate::disk::locality::has_only_local_locks;
+use crate::disk::locality::{has_only_local_locks, is_on_nfs, open_with_flags};
 use crate::disk::locked::Locked;
 use crate::disk::name_cache::{refresh_name, refresh_path};
 use crate::disk::on_disk::{has_a_writer, is_ours_alone, sync};
@@ -249,7 +249,7 @@ impl Drafts<'_> {
     /// Fails with `WouldBlock` if the draft is locked. It gives `None` unless that is a file which this process may read.
     pub fn look_at_idle(self, path: &str) -> io::Result<Option<Metadata>> {
         self.refresh(path)?;
-        match self.open_plain(path, false) {
+        match self.open_others_draft(path) {
             Ok(file) => Ok(Some(Locked::shared(file)?.metadata()?).filter(Metadata::is_file)),
             Err(error) if is_shortage(&error) => Err(error),
             Err(_) => Ok(None),
@@ -259,7 +259,7 @@ impl Drafts<'_> {
     /// Fills `own`, the new file of the draft `id`, from the draft `from`. The result is empty if that has failed.
     fn copy(self, from: &str, id: &str, mode: u32, mut own: Locked, length: u64) -> io::Result<Locked> {
         let mut copied =
-            as_a_commit(|| copy_range(&self.open_plain(self.draft(from), false)?, &own, 0..length));
+            as_a_commit(|| copy_range(&self.open_others_draft(&self.draft(from))?, &own, 0..length));
         if copied.as_ref().is_err_and(is_full) {
             own = self.empty(id, mode, own)?;
             copied = as_a_commit(|| self.move_bytes(from, &own, length));
@@ -340,6 +340,20 @@ impl Drafts<'_> {
     pub fn is_named(self, path: impl AsRef<Path>, file: &File) -> io::Result<bool> {
         let (named, ours) = (if_found(self.folder.symlink_metadata(path))?, file.metadata()?);
         Ok(named.is_some_and(|named| (named.dev(), named.ino()) == (ours.dev(), ours.ino())))
+    }
+
+    /// Opens a draft to read, without the delegation that NFS 4 gives to a reader. A direct open asks for none.
+    ///
+    /// The server does not recall a delegation for a write by the same machine. If the draft's writer uses another mount here,
+    /// this mount would keep the draft's present length and bytes even after its commit, and would not see its lock.
+    fn open_others_draft(self, path: &str) -> io::Result<File> {
+        if !is_on_nfs(self.folder) {
+            return self.open_plain(path, false);
+        }
+        let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
+        let file = open_with_flags(self.folder, path.as_ref(), flags | OFlags::DIRECT)?;
+        fcntl_setfl(&file, flags)?;
+        Ok(file)
     }
 
     /// Opens a file without following a link at its name, or waiting for a pipe.

@@ -15,6 +15,7 @@ use rustix::io::Errno;
 
 const STATX_MNT_ID_UNIQUE: u32 = 0x4000;
 const EXT4_AND_XFS: [u32; 2] = [0xef53, 0x5846_5342];
+const NFS: u32 = 0x6969;
 pub(crate) const FUSE: u32 = 0x6573_5546;
 pub(crate) const SMB: [u32; 2] = [0xff53_4d42, 0xfe53_4d42];
 
@@ -111,7 +112,7 @@ pub(crate) fn open_to_read(folder: &Dir, path: &Path) -> io::Result<File> {
     open_with_flags(folder, path, OFlags::NONBLOCK | OFlags::NOCTTY)
 }
 
-fn open_with_flags(folder: &Dir, path: &Path, flags: OFlags) -> io::Result<File> {
+pub(crate) fn open_with_flags(folder: &Dir, path: &Path, flags: OFlags) -> io::Result<File> {
     Ok(folder
         .open_with(path, OpenOptions::new().read(true).custom_flags(flags.bits().cast_signed()))?
         .into_std())
@@ -119,6 +120,10 @@ fn open_with_flags(folder: &Dir, path: &Path, flags: OFlags) -> io::Result<File>
 
 pub(crate) fn is_on_fuse(file: impl AsFd) -> bool {
     !is_local(&file) && kind_of_mount(file).is_some_and(|kind| kind.starts_with("fuse"))
+}
+
+pub(crate) fn is_on_nfs(file: impl AsFd) -> bool {
+    kind_of(file) == Some(NFS)
 }
 
 pub(crate) fn is_on_smb(file: impl AsFd) -> bool {

@@ -10,10 +10,11 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 use memmap2::MmapMut;
-use rustix::fs::{Advice, AtFlags, StatxFlags};
+use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl};
 
 use crate::common::descriptors::is_shortage;
 use crate::common::message::{hash, hash_by_reading, length_of};
+use crate::disk::locality::is_on_nfs;
 use crate::disk::workload::as_a_commit;
 
 /// The kernel caches a file in aligned blocks of up to this size, and drops only those that it is given whole.
@@ -99,6 +100,21 @@ pub(crate) fn fresh_metadata(file: &File) -> io::Result<std::fs::Metadata> {
     let refreshed = rustix::fs::statx(file, "", from_the_server, StatxFlags::BASIC_STATS);
     was_made(refreshed.map(drop).map_err(Into::into))?;
     file.metadata()
+}
+
+/// Whether a file has no byte at `length`. No other thread may use `file` meanwhile.
+///
+/// On NFS the server is asked, and must also have the byte before. A client that holds a delegation believes no new length, and a
+/// write through another mount of the same machine does not end the delegation.
+pub(crate) fn ends_at(file: &File, length: u64) -> io::Result<bool> {
+    if !is_on_nfs(file) {
+        return Ok(matches!(file.read_at(&mut [0], length), Ok(0)));
+    }
+    let (flags, last) = (fcntl_getfl(file)?, length.saturating_sub(1));
+    fcntl_setfl(file, flags | OFlags::DIRECT)?;
+    let read = file.read_at(&mut [0; 2], last);
+    fcntl_setfl(file, flags)?;
+    Ok(last + read? as u64 == length)
 }
 
 fn widened(range: &Range<u64>, unit: u64) -> Range<u64> {

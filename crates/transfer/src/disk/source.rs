@@ -20,7 +20,7 @@ use crate::disk::fingerprint::Fingerprint;
 use crate::disk::lease::Lease;
 use crate::disk::locality::{FUSE, has_sound_leases, is_local, kind_of};
 use crate::disk::on_disk::Stamp;
-use crate::disk::page_cache::{Direct, fresh_metadata, hash_written_back};
+use crate::disk::page_cache::{Direct, ends_at, fresh_metadata, hash_written_back};
 use crate::disk::rights::mode::SourceMode;
 
 /// Where no lease shows every writer, a file counts as finished once nobody has written to it for so long.
@@ -94,9 +94,8 @@ impl Source {
         let (lease, metadata) = (Lease::take(&file)?, fresh_metadata(&file)?);
         // A write, or another file in this inode, could otherwise hide in the tick of the last change.
         wait_out_tick(&file, metadata.ctime(), metadata.ctime_nsec());
-        let ends_there = matches!(file.read_at(&mut [0], metadata.len()), Ok(0));
-        if !ends_there && version(&fresh_metadata(&file)?) == version(&metadata) {
-            let reason = "it does not end where its length says, like the files of /proc; send a copy of it";
+        if !ends_at(&file, metadata.len())? && version(&fresh_metadata(&file)?) == version(&metadata) {
+            let reason = "it does not end where its length says; send a copy of a file of /proc, or use the mount of NFS that wrote it";
             return Err(io::Error::new(io::ErrorKind::InvalidInput, reason));
         }
         // Two images with fixed times may have files of the very same version.

@@ -6,7 +6,7 @@
 mod traced;
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
@@ -14,6 +14,8 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use lanebreak::{Endpoint, Key};
 use lanebreak_transfer::{BuilderExt, EndpointExt, Folder, Source, Store, TransferError};
+use memmap2::MmapMut;
+use rustix::fs::OFlags;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 
 use self::traced::Child;
@@ -31,7 +33,7 @@ fn main() {
     };
     let site = &|| {
         // Two runs that share a folder draw the same numbers, if they start in one tick of a coarse clock.
-        let folder = format!("{name}-{:x}", fastrand::u64(..));
+        let folder = format!("{}-{:x}", name.replace('.', "-"), fastrand::u64(..));
         let [truth, one, other] = [truth, one, other].map(|path| Path::new(path).join(&folder));
         fs::create_dir(&one).and_then(|()| fs::write(one.join("a"), "old")).unwrap();
         Site { is_shared: one != other, truth, hosts: [one, other] }
@@ -49,6 +51,8 @@ fn main() {
     run("a kill at any step needs no operator", &|| at_every_step(site, killed));
     run("a pause at any step loses no rival's file", &|| at_every_step(site, paused));
     run("rivals that are killed lose no count", &|| rivals_count(&site()));
+    run("a rival's look at a draft leaves its host no stale copy", &|| looked_at_draft(&site()));
+    run("a file that has grown since it was read is not sent in part", &|| grown_file(&site()));
     run("a patch that keeps the time is not replaced, and a link fails nothing", &|| patched_in_place(site));
     run("a late write to an overwritten draft changes nothing", &|| late_write(&site()));
     run("a file is pushed and pulled", &|| pushed_and_pulled(&site()));
@@ -179,13 +183,32 @@ fn paused(site: &Site, held: Child, step: usize) {
     assert_eq!(site.contents(), if rival.is_ok() { "rival" } else { "held" }, "at step {step}");
 }
 
+/// Reads "a", which must be 512 equal records. If it is not, a read past the cache tells whether the server has the same.
+fn read_whole(host: &Path) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = (File::open(host.join("a"))?, Vec::new());
+    file.read_to_end(&mut bytes)?;
+    if bytes.len() == 8_192 && bytes.chunks(16).all(|record| record == &bytes[..16]) {
+        return Ok(bytes);
+    }
+    let mut direct = MmapMut::map_anon(16_384)?;
+    let _ = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT);
+    let stored = file.read_at(&mut direct, 0).map(|length| runs(&direct[..length]));
+    panic!("{} has a mix: {}. Past the cache it is {stored:?}", host.display(), runs(&bytes));
+}
+
+/// Such as "8192 bytes, 256 of 07..., 256 of 00...".
+fn runs(bytes: &[u8]) -> String {
+    let records = Vec::from_iter(bytes.chunks(16));
+    let runs = records.chunk_by(PartialEq::eq).map(|run| format!(", {} of {:02x?}", run.len(), run[0]));
+    format!("{} bytes{}", bytes.len(), String::from_iter(runs))
+}
+
 /// Adds one to the count in "a", whose two halves must agree.
 fn add(host: &Path) -> io::Result<u64> {
     let folder = Folder::open(host)?;
     let mut draft = folder.draft("a", 8_192)?;
     folder.version("a")?;
-    let old = fs::read(host.join("a"))?;
-    assert!(old.len() == 8_192 && old.chunks(16).all(|record| record == &old[..16]), "it is a mix");
+    let old = read_whole(host)?;
     let count = u64::from_le_bytes(old[..8].try_into().unwrap()) + 1;
     let half = [count, fastrand::u64(..)].map(u64::to_le_bytes).as_flattened().repeat(256);
     draft.write_at(0, &half).and_then(|()| draft.write_at(4_096, &half))?;
@@ -225,6 +248,24 @@ fn rivals_count(site: &Site) {
     rivals.into_iter().for_each(Child::kill);
     let last = hosts.iter().cycle().take(6).find_map(|host| add(host).ok()).expect("no host can commit");
     assert!(confirmed.iter().all(|count| *count < last), "the count has gone back to {last}");
+}
+
+/// On NFS 4 a reader may get a delegation, and then trusts its cache.
+fn looked_at_draft(site: &Site) {
+    let mut draft = Folder::open(&site.hosts[0]).unwrap().draft("a", 3).unwrap();
+    drop(Folder::open(&site.hosts[1]).unwrap().draft("a", 3));
+    draft.write_at(0, b"new").and_then(|()| draft.commit()).unwrap();
+    Folder::open(&site.hosts[1]).unwrap().version("a").unwrap();
+    assert_eq!(fs::read_to_string(site.hosts[1].join("a")).unwrap(), "new");
+}
+
+/// Where the reader's mount goes on showing the old length, the file must be refused.
+fn grown_file(site: &Site) {
+    let [written, read] = site.hosts.each_ref().map(|host| host.join("a"));
+    fs::read(&read).unwrap();
+    fs::write(written, "new and longer").unwrap();
+    let source = Source::file(&read);
+    assert_eq!(source.is_ok(), fs::read(read).unwrap() == b"new and longer", "{source:?}");
 }
 
 /// The other host changes the old file while this one has a draft.
