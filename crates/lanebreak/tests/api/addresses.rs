@@ -12,7 +12,7 @@ use super::*;
 pub fn forward(socket: UdpSocket, server: SocketAddr) {
     socket.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
     let (mut packet, mut caller) = ([0; 2_000], server);
-    while let Ok((length, from)) = socket.recv_from(&mut packet) {
+    while let Ok((length, from)) = lanebreak_test_support::receive(&socket, &mut packet) {
         caller = if from == server { caller } else { from };
         _ = socket.send_to(&packet[..length], if from == server { caller } else { server });
     }

@@ -95,10 +95,10 @@ fn call_whose_answer_is_lost_for_a_while(drains: bool) -> Result<Bytes, Failure>
     let hold = Handler::deferred(move |_, responder| sender.send(responder).unwrap());
     let (server, client) = (bind(builder().alias(relay).handle("hold", hold)), bind(builder()));
     let (servers, clients) = (server.address(), client.address());
-    socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
     std::thread::spawn(move || {
         let (mut packet, mut first_loss) = ([0; 2_048], None);
-        while let Ok((length, from)) = socket.recv_from(&mut packet) {
+        while let Ok((length, from)) = lanebreak_test_support::receive(&socket, &mut packet) {
             if from != servers
                 || length < 400
                 || first_loss.get_or_insert_with(Instant::now).elapsed().as_millis() > 300
@@ -354,7 +354,7 @@ fn a_sessions_first_call_that_crosses_a_goodbye_is_not_executed() {
     let first = client.call(alias, "echo", payload(600));
     let mut caller = address;
     let mut forward = |until_request: bool| {
-        while let Ok((length, from)) = relay.recv_from(&mut packet) {
+        while let Ok((length, from)) = lanebreak_test_support::receive(&relay, &mut packet) {
             if until_request && length > 600 {
                 return;
             }

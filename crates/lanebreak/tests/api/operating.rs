@@ -171,7 +171,7 @@ fn a_peer_of_another_wire_version_is_named_in_the_error() {
     peer.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
     thread::spawn(move || {
         let mut hello = [0; 1_500];
-        while let Ok((_, from)) = peer.recv_from(&mut hello) {
+        while let Ok((_, from)) = lanebreak_test_support::receive(&peer, &mut hello) {
             // A rejection is the hello's first 18 bytes, with another kind and the peer's own version.
             peer.send_to(&[&[3, 200], &hello[2..18]].concat(), from).unwrap();
         }

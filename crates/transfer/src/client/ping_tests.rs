@@ -91,7 +91,7 @@ fn relay_slowly(relay: UdpSocket, server: SocketAddr, delay: Duration) {
     relay.set_read_timeout(Some(3 * PING_TIMEOUT)).unwrap();
     let (relay, mut packet, mut caller) = (Arc::new(relay), [0; 2_000], server);
     std::thread::spawn(move || {
-        while let Ok((length, from)) = relay.recv_from(&mut packet) {
+        while let Ok((length, from)) = lanebreak_test_support::receive(&relay, &mut packet) {
             if from == server {
                 let relay = relay.clone();
                 std::thread::spawn(move || {

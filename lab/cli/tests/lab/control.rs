@@ -20,7 +20,7 @@ fn the_endpoints_of_a_machine_share_its_port_in_the_kernel_rack_and_in_the_simul
     expect_exit(lanebreak().arg("sim").arg(folders.input()).arg("--out").arg(folders.out()), 0);
     let mut histories = vec![History::read(&folders.out(), &workload).unwrap()];
     for transport in ["lanebreak", "tcp"].into_iter().filter(|_| has_namespaces()) {
-        histories.push(run(&workload, &["--rack", "kernel", "--transport", transport]));
+        histories.push(run(&workload, &["--rack", "kernel", "--transport", transport]).clone());
     }
     for history in histories {
         assert_all_ok(&history);

@@ -1,7 +1,7 @@
 //! Each fault action really happens, and is written down as it did.
 
 use lanebreak_workload::Outcome::{CallerDown, NotExecuted, Ok, Unknown};
-use lanebreak_workload::{Action, Fault, History, Host, MS, Row, SECOND, Target, Workload};
+use lanebreak_workload::{Action, Fault, Host, MS, Row, SECOND, Target, Workload};
 
 use crate::support::*;
 
@@ -10,7 +10,7 @@ fn outage(at_ms: u64, action: Action, target: u32, duration_ms: u64) -> Fault {
 }
 
 /// One history on plain hosts, and one on tuned hosts.
-fn run_with(faults: &[Fault], rows: impl IntoIterator<Item = Row>) -> [History; 2] {
+fn run_with(faults: &[Fault], rows: impl IntoIterator<Item = Row>) -> [Run; 2] {
     let workload = Workload { faults: faults.to_vec(), ..workload(rows) };
     ["plain", "tuned"].map(|hosts| {
         let history = run(&workload, &["--warm", "--hosts", hosts]);

@@ -94,7 +94,7 @@ fn what_a_neighbour_gets_beside_a_long_call_is_reported_and_its_drops_are_counte
     let mut workload = Workload { faults: vec![fault(Action::Neighbour, 2 * SECOND, 3.0)], ..workload(rows) };
     workload.topology.link_gbps = 0.2;
     workload.topology.port_buffer_bytes = 200_000;
-    let counters = run(&workload, &["--rack", "kernel", "--transport", "tcp"]).counters;
+    let counters = &run(&workload, &["--rack", "kernel", "--transport", "tcp"]).counters;
     assert!((0.02..0.2).contains(&counters.neighbour_gbps.unwrap()), "{counters:?}");
     let batches = counters.details["switch_dropped_batches"];
     assert!(batches > 0 && (batches + 1..46 * batches).contains(&counters.switch_drops), "{counters:?}");

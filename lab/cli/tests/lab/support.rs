@@ -1,12 +1,14 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use lanebreak_runner::Machine;
 use lanebreak_workload::{History, Host, MS, Outcome, Row, Topology, Workload};
 use tempfile::TempDir;
 
 pub use crate::exit::expect_exit;
+pub use crate::judged::Run;
 
 /// The command. While the tests hold the cores, no lab polls on them.
 pub fn lanebreak() -> Command {
@@ -67,19 +69,21 @@ impl Folders {
 
 /// Runs the lab, which must find every promise kept.
 #[track_caller]
-pub fn run(workload: &Workload, flags: &[&str]) -> History {
+pub fn run(workload: &Workload, flags: &[&str]) -> Run {
     let folders = Folders::new(workload);
-    expect_exit(folders.lab().args(flags), 0);
-    let counters = lanebreak_workload::check(&folders.out()).unwrap().facts.counters;
-    let history = History { counters, ..History::read(&folders.out(), workload).unwrap() };
-    println!("{flags:?}: {:?}", history.events);
-    history
+    let run = Run::keeping_promises(folders.lab().args(flags), &folders.out());
+    println!("{flags:?}: {:?}", run.events);
+    run
+}
+
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
 }
 
 /// Whether this user may make network namespaces. If not, the test that asks is to be skipped.
 pub fn has_namespaces() -> bool {
     let namespace = lanebreak_switch::Namespace::new();
-    namespace.inspect_err(|error| eprintln!("not tested: {error}")).is_ok()
+    namespace.inspect_err(|error| lanebreak_test_support::skip(&error.to_string())).is_ok()
 }
 
 pub fn outcomes(history: &History) -> Vec<Outcome> {

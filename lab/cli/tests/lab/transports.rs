@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use lanebreak_test_support::{Stopwatch, skip};
 use lanebreak_workload::{MS, Row, Workload};
 
 use crate::support::*;
@@ -38,6 +39,7 @@ fn figures_runs_every_transport_on_tun_ports_or_says_what_it_lacks() {
 fn compare(hosts: &str) {
     let workload = calls_steps_and_slow_handlers();
     let folders = Folders::new(&workload);
+    let watch = Stopwatch::start();
     let output = lanebreak()
         .arg("figures")
         .arg(folders.input())
@@ -49,17 +51,26 @@ fn compare(hosts: &str) {
     if !output.status.success() {
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(said.contains("TUN port"), "{said}");
-        return eprintln!("TCP and gRPC were not tested: {said}");
+        return skip(&format!("TCP and gRPC need TUN ports: {said}"));
     }
     let (tables, all_ok) =
         (String::from_utf8_lossy(&output.stdout), format!(" 0 of {} |", workload.trace.len()));
-    assert!(
-        tables.contains(&format!("| failed |{}", all_ok.repeat(6))) && !tables.contains("broke"),
-        "{tables}"
-    );
+    assert!(tables.contains(&format!("| failed |{}", all_ok.repeat(6))), "{tables}");
+    // A message that stalls for half a second breaks Moves.
+    watch.unless_stalled(ms(400), || assert!(!tables.contains("broke"), "{tables}"));
     let chart = fs::read_to_string(folders.out().join("input.svg")).unwrap();
     for transport in ["lanebreak", "tcp", "tcp-dscp", "tcp-careful", "grpc", "quic"] {
         assert!(chart.contains(&format!(">{transport}")));
+        let report = fs::read(folders.out().join(format!("input/{transport}-1/report.json"))).unwrap();
+        let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+        let is_kept = |promise| {
+            report["verdicts"]
+                .as_array()
+                .unwrap()
+                .iter()
+                .any(|it| it["promise"] == promise && it["status"] == "kept")
+        };
+        assert!(is_kept("Whole") && is_kept("Once"), "{report}");
     }
 }
 

@@ -132,12 +132,13 @@ async fn acknowledge(mut socket: TcpStream, freezes: bool, probed: Arc<Probed>) 
     }
 }
 
-/// The clock moves only in steps, between which the sockets are served.
+/// The clock moves only in steps, between which the sockets are served. Longer steps would make each timer late by up to a step,
+/// depending on when the clock was paused.
 async fn pass(length: Duration) {
-    const STEP: Duration = Duration::from_millis(10);
+    const STEP: Duration = Duration::from_millis(1);
     for _ in 0..length.div_duration_f64(STEP) as u32 {
         advance(STEP).await;
-        for _ in 0..100 {
+        for _ in 0..20 {
             tokio::task::yield_now().await;
         }
     }
