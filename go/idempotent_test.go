@@ -18,7 +18,8 @@ func TestOnlyADeclaredCallGetsABackupFromItsService(t *testing.T) {
 	matches(t, err, nil)
 	failures := func(ctx context.Context, declared string) (count int) {
 		caller, _ := openWith(t, Config{WithoutKeys: true, Idempotent: []string{declared}})
-		calls := make([]Call, 32)
+		// A new endpoint may hedge ten calls.
+		calls := make([]Call, 10)
 		for i := range calls {
 			calls[i] = Call{Peer: service.Any(), Method: "work"}
 		}
