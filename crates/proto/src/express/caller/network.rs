@@ -15,7 +15,7 @@ use super::link::Link;
 use crate::MAX_TIMEOUT;
 use crate::config::Config;
 use crate::express::caller::budget::Earning;
-use crate::express::caller::doubts::Doubts;
+use crate::express::caller::doubts::{Doubts, MAX_EXPLAINED};
 use crate::express::channel::{Addressing, Channel};
 use crate::own_addresses::{Evidence, is_out_of_patience, patient_until};
 use crate::path::{Path, Paths};
@@ -145,11 +145,15 @@ impl<T> Caller<T> {
         let is_marked = peer.link.as_ref().is_none_or(|link| link.channel.terms().is_marked);
         let (is_odd, silent_for) =
             peer.handshake.as_ref().map_or_else(Default::default, |it| (it.is_odd, now - it.began));
-        let tries_other = is_odd
-            && (doubts.has_lost_marks
-                || !is_marked
-                || silent_for >= UNMARK_AFTER
-                    && (doubts.are_all_silent(now, silent_for) || doubts.try_take(now, silent_for)));
+        // Dead peers may take every turn that the doubts allow.
+        let is_owed =
+            silent_for >= MAX_EXPLAINED && peer.handshake.as_ref().is_some_and(|it| !it.has_tried_unmarked);
+        let tries_other = is_owed
+            || is_odd
+                && (doubts.has_lost_marks
+                    || !is_marked
+                    || silent_for >= UNMARK_AFTER
+                        && (doubts.are_all_silent(now, silent_for) || doubts.try_take(now, silent_for)));
         // A peer that has a session may just be behind, and the monitor's probes are rationed, so those get only the twin.
         let is_rationed = || peer.bundles == 0 || self.peers.directory.monitor.is_suspect(peer.address);
         let usual = Some(is_marked).filter(|_| !(tries_other && (peer.link.is_some() || is_rationed())));
