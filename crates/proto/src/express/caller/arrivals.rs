@@ -35,7 +35,8 @@ impl<T> Caller<T> {
         scratch: &mut [u8],
     ) -> Result<(), Dropped> {
         let packet = Sealed::<SessionHeader>::parse(packet)?;
-        let peer = self.peers.of_channel(SessionId(packet.header.session.get()))?;
+        let channel = SessionId(packet.header.session.get());
+        let peer = self.peers.of_channel(channel).or_else(|_| self.wake_for_packet(now, channel))?;
         let link = self.peers.all[peer].link.as_mut().ok_or(Dropped::Stray)?;
         let mut body = link.channel.open(&packet, scratch)?;
         let path = Path::unpack(packet.header.number.get()).0;
@@ -92,7 +93,7 @@ impl<T> Caller<T> {
             _ => return Err(Dropped::Malformed),
         };
         self.time_path((now, arrived_at), peer, mask, (echo, says));
-        let Peer { link: Some(link), address, .. } = &mut self.peers.all[peer] else { return Ok(()) };
+        let Peer { link: Some(link), address, .. } = &mut *self.peers.all[peer] else { return Ok(()) };
         let (address, asked_at) = (*address, echo.stamp.before(now));
         link.pace.on_echo((asked_at, arrived_at), &echo);
         let Some(key) = link.find(first) else {

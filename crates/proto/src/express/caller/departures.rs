@@ -7,11 +7,11 @@ use super::congestion::Slots;
 use super::flight::Flight;
 use super::link::Link;
 use super::monitor::TICK;
-use crate::express::idle::expire_at;
+use super::sleepers::sleeps_at;
 use crate::failure::{Failure, Refusal};
 use crate::units::{Seq, Time};
 
-use super::{CANCELLED, Caller, FORGET_AFTER, LOST, Recipient, Timer, sender};
+use super::{CANCELLED, Caller, LOST, Recipient, Timer, sender};
 
 impl<T> Caller<T> {
     /// Sends the peer's bundles that its session can be trusted with `as_of` then, and asks for a welcome for the rest (rule S5).
@@ -98,7 +98,7 @@ impl<T> Caller<T> {
         let peer = &mut self.peers.all[key];
         peer.unsent = unsent;
         if peer.due == Time::NEVER {
-            self.timers.set(Timer::Peer(key), &mut peer.due, expire_at(now + FORGET_AFTER));
+            self.timers.set(Timer::Peer(key), &mut peer.due, sleeps_at(now));
         }
         if needs_welcome || needs_probe {
             self.greet(now, key, has_new);

@@ -12,11 +12,12 @@ use super::bundle::PeerKey;
 use super::handshake::Stage;
 use super::peers::{Named, Peer, Welcomed};
 use super::retries::backed_off;
-use super::{Caller, FORGET_AFTER, Timer};
+use super::sleepers::sleeps_at;
+use super::{Caller, Timer};
 use crate::crypto::{Keys, WAIT_FOR_TLS};
 use crate::express::caller::budget::Earning;
 use crate::express::caller::rto::{MAX_BACKOFF, MAX_RTO};
-use crate::express::idle::expire_at;
+
 use crate::failure::Refusal;
 use crate::units::{SessionId, Time};
 use crate::wire::handshake::{Reject, Reset, Welcome};
@@ -79,7 +80,7 @@ impl<T> Caller<T> {
         }
     }
 
-    /// Repeats a hello that some call still needs, or forgets a peer that has long been idle.
+    /// Repeats a hello that some call still needs, or has an idle peer sleep.
     pub(super) fn review_peer(&mut self, now: Time, key: PeerKey) {
         let peer = &mut self.peers.all[key];
         peer.due = Time::NEVER;
@@ -89,15 +90,31 @@ impl<T> Caller<T> {
         } else {
             self.ready.push(key);
         }
-        let idle_at = peer.link.as_ref().map_or(now, |link| expire_at(link.heard_at + FORGET_AFTER));
+        let idle_at = peer.link.as_ref().map_or(now, |link| sleeps_at(link.heard_at.max(peer.timed_out_at)));
         let (is_idle, has_handshake) = (peer.bundles == 0, peer.handshake.is_some());
         let at = match has_handshake.then(|| self.review_handshake(now, key)).flatten() {
             Some(at) => at,
-            None if is_idle && now >= idle_at => return self.peers.remove(key, &mut self.outbox),
+            None if is_idle && now >= idle_at => return self.put_to_sleep(key),
             None if is_idle => idle_at,
             None => idle_at.max(now + MAX_TIMEOUT),
         };
         self.timers.advance(Timer::Peer(key), &mut self.peers.all[key].due, at);
+    }
+
+    fn put_to_sleep(&mut self, key: PeerKey) {
+        if let Some(channel) = self.peers.sleep(key, &mut self.outbox)
+            && let Some(at) = self.peers.sleepers.expires_at(channel)
+        {
+            self.timers.set(Timer::Sleeper(channel), &mut Time(0), at);
+        }
+    }
+
+    /// Takes the name of a channel that is not awake. Its server may be saying goodbye.
+    #[cold]
+    pub(super) fn wake_for_packet(&mut self, now: Time, channel: SessionId) -> Result<PeerKey, Dropped> {
+        let key = self.peers.wake(channel).ok_or(Dropped::Stray)?;
+        self.timers.set(Timer::Peer(key), &mut self.peers.all[key].due, sleeps_at(now));
+        Ok(key)
     }
 
     /// Returns when to look again, unless the handshake has ended.
@@ -188,7 +205,7 @@ impl<T> Caller<T> {
             }
         }
         // The hello's timer would only cost a waking.
-        self.timers.set(Timer::Peer(peer), &mut self.peers.all[peer].due, expire_at(now + FORGET_AFTER));
+        self.timers.set(Timer::Peer(peer), &mut self.peers.all[peer].due, sleeps_at(now));
         // Behind a long queue every welcome is old when it arrives. It still speaks for the calls that have waited for it.
         self.welcomed.push((peer, sent_at));
         Ok(())
@@ -224,7 +241,7 @@ impl<T> Caller<T> {
 
     /// Trusts the peer's session no more, and asks for a welcome if any call needs one.
     pub(super) fn check_session(&mut self, now: Time, key: PeerKey) {
-        let Peer { link: Some(link), handshake, bundles, .. } = &mut self.peers.all[key] else { return };
+        let Peer { link: Some(link), handshake, bundles, .. } = &mut *self.peers.all[key] else { return };
         let is_news = !std::mem::replace(&mut link.is_doubted, true);
         link.session.trust.withdraw();
         if *bundles > 0 && (is_news || handshake.as_ref().is_none_or(|it| it.stage == Stage::Dormant)) {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use super::bundle::BundleKey;
 use super::directory::{Directory, Session};
 use super::pace::Pace;
+use super::prober::Prober;
 use super::retries::Overdue;
 use super::terms::Checks;
 
@@ -57,6 +58,25 @@ pub struct Link {
     long_responses: usize,
 }
 
+/// What is left of a [`Link`] whose peer [sleeps](super::sleepers).
+pub struct DormantLink {
+    channel: Channel,
+    session: Arc<Session>,
+    pub heard_at: Time,
+    next: Seq,
+    is_doubted: bool,
+    prober: Option<Box<Prober>>,
+}
+
+impl DormantLink {
+    pub fn wake(self) -> Link {
+        let Self { channel, session, heard_at, next, is_doubted, prober } = self;
+        let mut link = Link { next, is_doubted, ..Link::new(heard_at, channel, session) };
+        link.checks.prober = prober;
+        link
+    }
+}
+
 impl Link {
     /// `None` if this shard has had its channel of the session before.
     pub fn open(
@@ -78,8 +98,18 @@ impl Link {
             session.theirs,
         );
         session.findings.apply(&mut channel);
+        Some(Self::new(now, channel, session))
+    }
+
+    /// For one that has no open bundle.
+    pub fn sleep(self) -> DormantLink {
+        let Self { channel, session, heard_at, next, is_doubted, checks, .. } = self;
+        DormantLink { channel, session, heard_at, next, is_doubted, prober: checks.prober }
+    }
+
+    fn new(now: Time, channel: Channel, session: Arc<Session>) -> Self {
         let (pace, overdue, is_doubted, stays, next, unacknowledged) = Default::default();
-        Some(Self {
+        Self {
             channel,
 
             session,
@@ -97,7 +127,7 @@ impl Link {
             open: VecDeque::with_capacity(1),
             unacknowledged,
             long_responses: 0,
-        })
+        }
     }
 
     /// Whether a call that may run only once can be trusted to it `as_of` then (rule S5).

@@ -41,7 +41,7 @@ pub struct Checks {
     /// Until when a full packet to the server, and one from it, counts as getting through. A full port drops large packets more
     /// than small ones, but a path that cannot carry them drops them all.
     trusted_until: [Time; 2],
-    prober: Option<Box<Prober>>,
+    pub prober: Option<Box<Prober>>,
 }
 
 impl Link {

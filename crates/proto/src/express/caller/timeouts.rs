@@ -16,6 +16,7 @@ impl<T> Caller<T> {
             match self.timers.pop(at, due_of(&self.bundles, &self.peers, &self.holds, self.ticks_at)) {
                 Some(Timer::Bundle(key)) => self.review_bundle(now, key),
                 Some(Timer::Peer(key)) => self.review_peer(now, key),
+                Some(Timer::Sleeper(channel)) => self.peers.forget_sleeper(channel),
                 Some(Timer::Held(call)) => self.end_held(call, Refusal::Expired),
                 Some(Timer::Monitor) => self.tick(now),
                 None => return,
