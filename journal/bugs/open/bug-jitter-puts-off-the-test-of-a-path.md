@@ -4,7 +4,7 @@ Found as: the audit's scenes `mtu` and `marks`, [seed 9701](../../runs/the-third
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: If a hop begins to drop marked or large packets while the path has 30 ms of jitter, the calls of a busy caller can take 0.8 s.
+Users see: If a hop begins to drop marked or large packets while the path has milliseconds of jitter, as on busy cores, the calls of a busy caller can take about 0.9 s. With 30 ms of jitter, some can fail.
 
 ## Cause
 
@@ -13,16 +13,14 @@ This was traced on the virtual network. That it caused the audit's waits of 513 
 
 ## What was tried
 
-Since bundles, only a round trip that is 110 ms above the least counts as congestion. With a call every 0.5 ms the slowest now takes up to 238 ms amid 3 ms of jitter, 319 ms amid 10 ms, and 473 to 795 ms amid 30 ms, and none fails.
-What is left has not been traced, and the cause above and the table below are of the lane before.
-
-Nothing else was built. The wait was added on purpose, since [tests of paths had filled a congested switch](../../decisions/callers-open-every-flow.md). A cure must tell jitter from a queue.
+For a while only a round trip that was 110 ms above the least counted as congestion (f6ba0484). The slowest call then took up to 238 ms amid 3 ms of jitter, 319 ms amid 10 ms and 795 ms amid 30 ms. That rule does not see a full shallow buffer, and went when the congestion windows came back.
+The wait was added on purpose, since [tests of paths had filled a congested switch](../../decisions/callers-open-every-flow.md). A cure must tell jitter from a queue.
 
 ## Test
 
-`thirty_milliseconds_of_jitter_do_not_hide_it_either`, in `crates/proto/src/tests/jitter.rs`. Its jitter also reorders packets.
+`jitter_does_not_hide_that_a_hop_drops_large_or_marked_packets`, in `crates/proto/src/tests/jitter.rs`. Its jitter also reorders packets.
 
-    cargo test -p lanebreak-proto --lib jitter::
+    cargo test -p lanebreak-proto --lib jitter_does_not_hide
 
 Lone calls did not show the bug: the caller must be busy. This is the slowest call on each of six seeds, in milliseconds:
 

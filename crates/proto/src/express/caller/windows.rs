@@ -300,7 +300,7 @@ impl<T> Caller<T> {
         sample: Sample,
         (held, waited): (Option<Duration>, Duration),
     ) {
-        let (peers, peer) = (self.peers.all.len(), &mut self.peers.all[key]);
+        let (peers, peer) = (self.peers.all.len() + self.peers.sleepers.len(), &mut self.peers.all[key]);
         let Some(link) = &peer.link else { return };
         let (Losses { packets, lost }, rtt) = (std::mem::take(&mut peer.path.losses), peer.path.round_trip);
         let sample = Sample {

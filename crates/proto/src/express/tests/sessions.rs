@@ -155,3 +155,15 @@ fn two_copies_of_a_snapshot_open_different_sessions_if_the_kernel_gives_them_ran
     let [first, second] = [(); 2].map(|()| handshake(Some(|| fastrand::u128(..).to_be_bytes())));
     assert!(first.0 != second.0 && first.1 != second.1);
 }
+
+/// Each of the server's records is kept, so a number or a nonce that came again would get no answer.
+#[test]
+fn a_peer_that_has_slept_goes_on_in_its_channel() {
+    let mut fleet = Fleet::new(2, [at(1, 0)]);
+    for _ in 0..12 {
+        (0..2).for_each(|shard| fleet.echo(shard, at(1, 0)));
+        fleet.run(4 * SECOND);
+    }
+    assert_eq!(fleet.hellos(), 12);
+    fleet.check();
+}
