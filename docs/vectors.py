@@ -72,7 +72,9 @@ BLOCKS = {
 STAMP, CLOCK, GAP = pack(">I", 3), pack(">Q", 8), pack(">HH", 10, 20)
 ECHO = STAMP + pack(">4I", 4, 5, 6, 7) + CLOCK
 FRAMES = {
-    "requests": frame(1, STAMP + pack(">II8sIB", 2, 1_000_000, CLOCK, 20, 2) + piece(len(REQUESTS), 0, REQUESTS)),
+    "requests": frame(
+        1, STAMP + pack(">II8sIB", 2, 1_000_000, CLOCK, 20, 2) + piece(len(REQUESTS), 0, REQUESTS)
+    ),
     "probe": frame(2, STAMP),
     "cancel": frame(3, STAMP),
     "ack": frame(4, pack(">Q", 9)),
@@ -94,9 +96,7 @@ def packets(key):
     secret = expand(of_session, b"channel" + pack(">Q", ROUTE), 32)
     key_id = max(1, int.from_bytes(expand(key, b"lanebreak key id", 4), "big")) if key else 0
     hello = pack(">BB16sIQQ14s18sI", 1, 4, NONCE, key_id, 1000, 9, PARAMETERS, SERVER, 6)
-    welcome = pack(
-        ">BB16sQQ8s8s14sII", 2, 4, NONCE, 1000, SESSION, INCARNATION, CLOCK, PARAMETERS, 9, 4
-    )
+    welcome = pack(">BB16sQQ8s8s14sII", 2, 4, NONCE, 1000, SESSION, INCARNATION, CLOCK, PARAMETERS, 9, 4)
     previous = expand(of_session, b"check", 8) + pack(">Q", CHANNEL)
     message = pack(">Q", 2 * SEQ + 1)
     tag = bytes([(CHANNEL + SEQ) % 256]) + expand(secret, b"tag" + message, 8)[1:]
@@ -116,7 +116,9 @@ def packets(key):
         material, header = expand(secret, info, 32), header + SALT
         if not key:
             return header + body + checksum(material[16:], header, body)
-        nonce = (int.from_bytes(material[16:], "big") ^ int.from_bytes(SALT, "big") << 64 ^ number).to_bytes(16, "big")
+        nonce = (int.from_bytes(material[16:], "big") ^ int.from_bytes(SALT, "big") << 64 ^ number).to_bytes(
+            16, "big"
+        )
         return header + cipher(tag_size=16).encrypt(material[:16], nonce, body, header)
 
     def express(kind, label, number, body, path=0):
