@@ -162,10 +162,10 @@ fn encode_gauges(encoder: &mut DescriptorEncoder<'_>, stats: &Stats, lanes: &Lan
 
 const SIDES: [&str; 2] = ["caller", "server"];
 
-fn encode_connections(encoder: &mut DescriptorEncoder<'_>, lanes: &Lanes) -> fmt::Result {
-    let help = "The connections that carry packets because UDP is blocked. A peer has one for each lane.";
-    let mut metric = encoder.encode_descriptor("lanebreak_tcp_connections", help, None, MetricType::Gauge)?;
-    for (side, count) in SIDES.into_iter().zip(lanes.settings.carrier.connections()) {
+fn encode_fallbacks(encoder: &mut DescriptorEncoder<'_>, lanes: &Lanes) -> fmt::Result {
+    let help = "The peers' lanes that go by TCP, since UDP is blocked. A peer has two lanes.";
+    let mut metric = encoder.encode_descriptor("lanebreak_tcp_fallbacks", help, None, MetricType::Gauge)?;
+    for (side, count) in SIDES.into_iter().zip(lanes.settings.carrier.fallbacks()) {
         metric.encode_family(&[("side", side)])?.encode_gauge(&(count as i64))?;
     }
     Ok(())
@@ -237,7 +237,7 @@ impl Collector for Metrics {
             .get()
             .map(|it| encode_certificate(&mut encoder, &it.tls.summary()))
             .transpose()?;
-        encode_connections(&mut encoder, &self.0)?;
+        encode_fallbacks(&mut encoder, &self.0)?;
         encode_gauges(&mut encoder, &stats, &self.0)
     }
 }

@@ -5,13 +5,14 @@
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
-use std::net::{Shutdown, SocketAddr};
+use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use lanebreak_proto::Addresses;
 use lanebreak_udp::Unshared;
 use socket2::{Socket, TcpKeepalive};
 use tokio::net::TcpStream;
@@ -40,7 +41,7 @@ pub enum End {
 pub struct Connection {
     socket: Unshared<Socket>,
     /// What its packets seem to come from, and to arrive at.
-    pub addresses: (SocketAddr, SocketAddr),
+    pub addresses: Addresses,
     writer: Mutex<Writer>,
     unfinished: Mutex<Vec<u8>>,
     is_used: AtomicBool,
@@ -65,13 +66,14 @@ impl Connection {
     pub fn open(
         stream: TcpStream,
         end: End,
-        addresses: (SocketAddr, SocketAddr),
+        addresses: Addresses,
         inlet: Arc<Inlet>,
         all_backlogs: &Arc<AtomicUsize>,
     ) -> io::Result<Open> {
         let socket = Unshared::new(Socket::from(stream.into_std()?));
         socket.set_tcp_nodelay(true)?;
-        // A sandbox may refuse either.
+        // A sandbox may refuse any of these.
+        _ = lanebreak_udp::stamp_segments(&socket);
         _ = socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 6));
         if end == End::Server {
             _ = socket.set_tcp_user_timeout(Some(SERVERS_PATIENCE));
@@ -91,7 +93,7 @@ impl Connection {
 
     pub fn send(self: &Arc<Self>, segment_bytes: usize, bytes: &[u8], reader: Option<&Arc<Inlet>>) {
         let mut writer = lock(&self.writer);
-        self.is_used.store(true, Relaxed);
+        self.note_use();
         let mut send = || {
             reader.map(|reader| self.follow(&mut writer, reader)).transpose()?;
             self.flush(&mut writer)?;
@@ -158,8 +160,16 @@ impl Connection {
 
     /// Reads once, and returns whether there may be more.
     pub fn read(&self, frames: &mut Frames) -> bool {
-        let result = frames.read(&*self.socket, &mut lock(&self.unfinished), self.addresses);
+        let result = frames.read(
+            |room| lanebreak_udp::read_stamped(&self.socket, room),
+            &mut lock(&self.unfinished),
+            self.addresses,
+        );
         result.inspect_err(|_| self.end()).unwrap_or(false)
+    }
+
+    pub fn note_use(&self) {
+        self.is_used.store(true, Relaxed);
     }
 
     /// Whether anything has been sent since this was last asked.

@@ -19,7 +19,13 @@ async fn pair() -> Pair {
     let (outer, backlogs) = (Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC).unwrap()), Arc::default());
     let inlets = [(); 2].map(|()| Inlet::within(Some(outer.clone())));
     let open = |stream, inlet: &Arc<Inlet>| {
-        Connection::open(stream, End::Server, (address, address), inlet.clone(), &backlogs)
+        Connection::open(
+            stream,
+            End::Server,
+            Addresses { from: address, to: address },
+            inlet.clone(),
+            &backlogs,
+        )
     };
     Pair { ends: [open(near, &inlets[0]).unwrap(), open(far, &inlets[1]).unwrap()], inlets, backlogs, outer }
 }
@@ -39,7 +45,7 @@ async fn a_peer_that_does_not_read_costs_bounded_memory_and_only_whole_frames() 
     let read_all = async {
         while numbers.last() != Some(&BATCHES) {
             inlets[1].read(&mut frames);
-            for (.., bytes) in frames.iter() {
+            for crate::Frame { bytes, .. } in frames.iter() {
                 numbers.push(u32::from_be_bytes(*bytes.first_chunk().unwrap()));
                 assert!(bytes == batch(numbers[numbers.len() - 1]));
             }
@@ -66,7 +72,7 @@ async fn what_a_peer_sent_before_it_closed_is_read_even_after_a_send_has_failed(
     let (mut frames, mut heard) = (Frames::default(), Vec::new());
     while inlets[0].has_any() {
         inlets[0].read(&mut frames);
-        frames.iter().for_each(|(.., bytes)| heard.extend_from_slice(bytes));
+        frames.iter().for_each(|frame| heard.extend_from_slice(frame.bytes));
     }
     near.keep().await;
     assert_eq!((&heard[..], backlogs.load(Relaxed)), (&b"goodbye"[..], 0));

@@ -3,27 +3,24 @@
 //! A **doubt** says that the port has been tried in vain. It starts one task for that port, which asks by echoes, connects if none
 //! returns, and asks again. So a peer that is only slow draws no connection, and one that was paused is not left on TCP.
 //!
-//! What must stay true: a port has one connection at most, and no attempt is repeated without a new doubt. Doubts follow the
+//! What must stay true: a port has one attempt under way at most, and no attempt is repeated without a new doubt. Doubts follow the
 //! lanes' own tries, so their retry budget bounds the attempts too, however many peers are dead.
 
 use std::collections::hash_map::Entry;
-use std::io;
-use std::net::{IpAddr, SocketAddr};
-use std::num::NonZeroU32;
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use lanebreak_proto::Refusal;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::connection::{Connection, End, Open};
-use crate::handshake::{self, Offer};
-use crate::{Carrier, Host, Port, Seldom, echo, lock};
+use crate::connection::Connection;
+use crate::dialer::{Dialer, Failure, Target};
+use crate::{Carrier, Port, Seldom, echo, lock};
 
 /// So many echoes are lost before the connection, and as many after. With 5% of packets lost, all are once in 100 million times.
 const ECHOES: u32 = 4;
@@ -32,12 +29,6 @@ const FIRST_ECHOES_APART: Duration = Duration::from_millis(30);
 const LATER_ECHOES_APART: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(100));
 /// The least time between two attempts. It doubles with each that fails, unless TCP has carried the port's packets before.
 const RESTS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));
-/// TCP would take a second to repeat a lost SYN. Every fourth attempt waits longer, for a peer that is far.
-const CONNECT_WITHIN: (Duration, Duration) = (Duration::from_millis(300), Duration::from_millis(1_500));
-/// The most SYNs that are out at once: for attempts that are likely to succeed, and for the others.
-const MAX_CONNECTING: [usize; 2] = [64, 16];
-/// A paused server's kernel accepts connections. It is left the one that it has.
-const HANDSHAKE_WITHIN: Duration = Duration::from_secs(4);
 /// How often a connection that is in use asks whether UDP is back, and how often one that is idle does.
 const ECHO_EVERY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(5));
 const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(600);
@@ -45,32 +36,11 @@ const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(600);
 const REFUSAL_LASTS: Duration = Duration::from_millis(600);
 /// A task ends once it has waited so long for a doubt.
 const FORGET_AFTER: Duration = Duration::from_secs(10);
-/// While TLS agrees a key, the task looks for that key so often, and so many times.
-const LOOK_FOR_PAIR_KEY: (Duration, u32) = (Duration::from_millis(5), 200);
-
-/// One of a peer's ports.
-#[derive(Clone, Copy, Hash)]
-pub struct Target {
-    pub peer: SocketAddr,
-    pub port: Port,
-}
-
-impl Target {
-    fn address(self) -> SocketAddr {
-        self.port.of(self.peer)
-    }
-}
 
 /// The ports that have a task, by address.
+#[derive(Default)]
 pub struct Fallbacks {
     tasks: Mutex<FxHashMap<SocketAddr, Arc<Signals>>>,
-    connecting: [Semaphore; 2],
-}
-
-impl Default for Fallbacks {
-    fn default() -> Self {
-        Self { tasks: Mutex::default(), connecting: MAX_CONNECTING.map(Semaphore::new) }
-    }
 }
 
 struct Signals {
@@ -105,26 +75,12 @@ pub fn doubt(carrier: &Arc<Carrier>, target: Target) -> Option<impl Future<Outpu
         .insert(Arc::new(Signals { nonce, doubts: Notify::new(), is_refused: false.into(), echoes }))
         .clone();
     drop(tasks);
-    Some(
-        Task {
-            carrier: carrier.clone(),
-            host,
-            local,
-            target,
-            signals,
-            returned,
-            failures: 0,
-            has_carried: false,
-        }
-        .run(),
-    )
+    let dialer = Dialer { carrier: carrier.clone(), host, local, target };
+    Some(Task { dialer, signals, returned, failures: 0, has_carried: false }.run())
 }
 
 struct Task {
-    carrier: Arc<Carrier>,
-    host: Arc<dyn Host>,
-    local: SocketAddr,
-    target: Target,
+    dialer: Dialer,
     signals: Arc<Signals>,
     /// It changes with each echo that returns.
     returned: watch::Receiver<()>,
@@ -146,21 +102,11 @@ enum Outcome {
     },
 }
 
-#[derive(Debug, thiserror::Error)]
-enum Failure {
-    #[error("{0}")]
-    NoConnection(#[from] io::Error),
-    #[error("{0}")]
-    Handshake(#[from] handshake::Failure),
-    #[error("{0}")]
-    Refused(Refusal),
-}
-
 impl Task {
     async fn run(mut self) {
         // Where the first port is blocked the second seldom is not, so it is asked only once before the connection is made.
-        let is_likely =
-            self.target.port == Port::Bulk && self.carrier.carries(self.target.peer, Port::Express);
+        let is_likely = self.dialer.target.port == Port::Bulk
+            && self.dialer.carrier.carries(self.dialer.target.peer, Port::Express);
         if self.udp_answers(if is_likely { 1 } else { ECHOES }, FIRST_ECHOES_APART).await {
             return sleep(RESTS.0).await;
         }
@@ -187,13 +133,13 @@ impl Task {
         let connected = tokio::select! {
             biased;
             _ = returned.changed() => return Outcome::Needless,
-            connected = self.connect() => connected,
+            connected = self.dialer.connect(0, self.failures, self.failures == 0 || self.has_carried) => connected,
         };
         let open = match connected {
             Ok(open) => open,
             Err(failure) => {
                 // Any peer that has died comes here.
-                tracing::debug!(peer = %self.target.peer, "UDP does not reach the peer, and TCP cannot stand in: {failure}");
+                tracing::debug!(peer = %self.dialer.target.peer, "UDP does not reach the peer, and TCP cannot stand in: {failure}");
                 let is_refused = matches!(failure, Failure::Refused(refusal) if refusal.denies_credentials());
                 return if is_refused { Outcome::Refused } else { Outcome::Failed };
             }
@@ -201,9 +147,10 @@ impl Task {
         if self.udp_answers(ECHOES, began.elapsed().clamp(LATER_ECHOES_APART.0, LATER_ECHOES_APART.1)).await {
             return Outcome::Needless;
         }
-        let (in_use, Target { peer, .. }, port) =
-            (self.carrier.take_up(&open), self.target, self.target.address().port());
-        self.host.on_reached(peer);
+        let (wants, _further) = self.dialer.open_further_slots();
+        let in_use = self.dialer.carrier.take_up(&open, 0, wants);
+        let (peer, port) = (self.dialer.target.peer, self.dialer.target.address().port());
+        self.dialer.host.on_reached(peer);
         (self.failures, self.has_carried) = (0, true);
         static LOGGED: [Seldom; 2] = [const { Seldom::new() }; 2];
         LOGGED[0].then(|| {
@@ -225,12 +172,12 @@ impl Task {
 
     /// For a while, each hello draws the reject that the peer would have sent. So the calls end with the true reason (rule F3).
     async fn pass_refusal_on(&self) {
-        self.carrier.count.fetch_add(1, Relaxed);
+        self.dialer.carrier.count.fetch_add(1, Relaxed);
         self.signals.is_refused.store(true, Relaxed);
-        self.host.on_reached(self.target.peer);
+        self.dialer.host.on_reached(self.dialer.target.peer);
         sleep(REFUSAL_LASTS).await;
         self.signals.is_refused.store(false, Relaxed);
-        self.carrier.count.fetch_sub(1, Relaxed);
+        self.dialer.carrier.count.fetch_sub(1, Relaxed);
     }
 
     /// Returns whether UDP is back, or else that the connection has long been idle.
@@ -267,50 +214,16 @@ impl Task {
     }
 
     fn send_echo(&self) {
-        self.host.send_by_udp(self.target.port, self.target.address(), &echo::request(self.signals.nonce));
-    }
-
-    /// With certificates, the first connection may only show that TLS must agree a key.
-    async fn connect(&self) -> Result<Open, Failure> {
-        let (peer, keys) =
-            (self.target.peer, self.host.keys().ok_or(io::Error::from(io::ErrorKind::NotConnected))?);
-        let offered = keys.for_carrier(peer);
-        match self.connect_with(&offered).await {
-            Err(Failure::Handshake(handshake::Failure::NoKey)) => {}
-            result => return result,
-        }
-        for _ in 0..LOOK_FOR_PAIR_KEY.1 {
-            match keys.after_carriers_offer(peer, &offered) {
-                Ok(key) => return self.connect_with(&[key]).await,
-                Err(Refusal::TlsUnfinished) => sleep(LOOK_FOR_PAIR_KEY.0).await,
-                Err(refusal) => return Err(Failure::Refused(refusal)),
-            }
-        }
-        Err(Failure::Refused(Refusal::TlsUnfinished))
-    }
-
-    async fn connect_with(&self, keys: &[Arc<lanebreak_proto::Credential>]) -> Result<Open, Failure> {
-        let Target { peer, port } = self.target;
-        let turn = self.carrier.fallbacks.connecting[usize::from(self.failures > 0 && !self.has_carried)]
-            .acquire()
-            .await;
-        let within = if self.failures % 4 == 3 { CONNECT_WITHIN.1 } else { CONNECT_WITHIN.0 };
-        let mut stream =
-            timeout(within, crate::connect(self.local.ip(), peer, None)).await.map_err(io::Error::from)??;
-        drop(turn);
-        // It is the same for both ports and for each connection, so the server sees no change of address.
-        let number = NonZeroU32::new(self.carrier.draw(peer) as u32).unwrap_or(NonZeroU32::MIN);
-        let handshake =
-            handshake::call(&mut stream, Offer { stands_for: port, port: self.local.port(), number }, keys);
-        timeout(HANDSHAKE_WITHIN, handshake).await.map_err(io::Error::from)??;
-        let inlet = self.host.inlet(port, false).ok_or(io::Error::from(io::ErrorKind::NotConnected))?;
-        let addresses = (self.target.address(), (IpAddr::from([0; 4]), 0).into());
-        Ok(Connection::open(stream, End::Caller, addresses, inlet, &self.carrier.backlog_bytes)?)
+        self.dialer.host.send_by_udp(
+            self.dialer.target.port,
+            self.dialer.target.address(),
+            &echo::request(self.signals.nonce),
+        );
     }
 }
 
 impl Drop for Task {
     fn drop(&mut self) {
-        lock(&self.carrier.fallbacks.tasks).remove(&self.target.address());
+        lock(&self.dialer.carrier.fallbacks.tasks).remove(&self.dialer.target.address());
     }
 }

@@ -8,9 +8,10 @@
 //! readable has nothing to give.
 
 use std::io;
-use std::net::SocketAddr;
 use std::ops::Range;
+use std::time::SystemTime;
 
+use lanebreak_proto::Addresses;
 use lanebreak_udp::MAX_BATCH_BYTES;
 
 const HEADER_BYTES: usize = 4;
@@ -34,22 +35,30 @@ pub fn of_batch(segment_bytes: usize, bytes: &[u8]) -> impl Iterator<Item = ([u8
 pub struct Frames {
     bytes: Vec<u8>,
     filled: usize,
-    frames: Vec<Frame>,
+    frames: Vec<Frame<Range<usize>>>,
 }
 
-struct Frame {
-    addresses: (SocketAddr, SocketAddr),
-    segment_bytes: usize,
-    packets: Range<usize>,
+/// One frame, as the batch that it would have been by UDP.
+pub struct Frame<Packets> {
+    /// A caller's have no `to`, so it believes whatever address a server has seen (rule V3).
+    pub addresses: Addresses,
+    /// The size of each packet but the last, which may be shorter.
+    pub segment_bytes: usize,
+    /// It had reached this host by then.
+    pub arrived: Option<SystemTime>,
+    /// The packets, back to back.
+    pub bytes: Packets,
 }
 
 impl Frames {
-    /// Each frame as the batch that it would have been by UDP: its source, its destination, the size of each packet but the last,
-    /// and the packets. A caller's have no destination, so it believes whatever address a server has seen (rule V3).
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (SocketAddr, SocketAddr, usize, &[u8])> {
-        self.frames
-            .iter()
-            .map(|it| (it.addresses.0, it.addresses.1, it.segment_bytes, &self.bytes[it.packets.clone()]))
+    /// Each connection's are in order.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Frame<&[u8]>> {
+        self.frames.iter().map(|&Frame { addresses, segment_bytes, arrived, ref bytes }| Frame {
+            addresses,
+            segment_bytes,
+            arrived,
+            bytes: &self.bytes[bytes.clone()],
+        })
     }
 
     pub(crate) fn clear(&mut self) {
@@ -65,19 +74,18 @@ impl Frames {
     /// means that the stream is of no more use.
     pub(crate) fn read(
         &mut self,
-        mut stream: impl io::Read,
+        stream: impl FnOnce(&mut [u8]) -> io::Result<Option<(usize, Option<SystemTime>)>>,
         unfinished: &mut Vec<u8>,
-        addresses: (SocketAddr, SocketAddr),
+        addresses: Addresses,
     ) -> io::Result<bool> {
         if self.bytes.is_empty() {
             self.bytes = vec![0; BUFFER_BYTES];
         }
         let (mut start, kept_to) = (self.filled, self.filled + unfinished.len());
-        let end = match stream.read(&mut self.bytes[kept_to..]) {
-            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-            Ok(count) => kept_to + count,
-            Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock) => return Ok(false),
-            Err(error) => return Err(error),
+        let (end, arrived) = match stream(&mut self.bytes[kept_to..])? {
+            Some((0, _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Some((count, arrived)) => (kept_to + count, arrived),
+            None => return Ok(false),
         };
         self.bytes[start..kept_to].copy_from_slice(unfinished);
         while let Some(&header) = self.bytes[start..end].first_chunk::<HEADER_BYTES>() {
@@ -91,7 +99,7 @@ impl Frames {
                 break;
             }
             (start, self.filled) = (packets.end, packets.end);
-            self.frames.push(Frame { addresses, segment_bytes, packets });
+            self.frames.push(Frame { addresses, segment_bytes, arrived, bytes: packets });
         }
         // An idle connection keeps no memory.
         *unfinished = self.bytes[start..end].to_vec();
@@ -103,17 +111,13 @@ impl Frames {
 #[cfg(any(test, fuzzing))]
 fn packets_in(stream: &[u8], cut: usize) -> (Vec<Vec<u8>>, bool) {
     let (mut frames, mut unfinished, mut all) = (Frames::default(), Vec::new(), Vec::new());
-    let nowhere = SocketAddr::from(([0; 4], 0));
+    let nowhere = ([0; 4], 0).into();
     for mut piece in stream.chunks(cut) {
         while !piece.is_empty() {
             frames.clear();
-            let result = frames.read(&mut piece, &mut unfinished, (nowhere, nowhere));
-            all.extend(
-                frames
-                    .iter()
-                    .flat_map(|(.., segment_bytes, bytes)| bytes.chunks(segment_bytes))
-                    .map(Vec::from),
-            );
+            let read = |room: &mut [u8]| io::Read::read(&mut piece, room).map(|count| Some((count, None)));
+            let result = frames.read(read, &mut unfinished, Addresses { from: nowhere, to: nowhere });
+            all.extend(frames.iter().flat_map(|it| it.bytes.chunks(it.segment_bytes)).map(Vec::from));
             if result.is_err() {
                 return (all, false);
             }

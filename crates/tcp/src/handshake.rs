@@ -18,10 +18,11 @@ use lanebreak_proto::carrier::carried;
 use lanebreak_proto::{Credential, Key, Keys, VERSION};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::Port;
+use crate::{Port, SLOTS, Slot};
 
-/// A connection's first byte, for each port that it may stand in for.
-const PURPOSES: [(u8, Port); 2] = [(0x21, Port::Express), (0x22, Port::Bulk)];
+/// A connection's first byte. That of the bulk lane has the slot in its low bits.
+const FOR_EXPRESS: u8 = 0x21;
+const FOR_BULK: u8 = 0x30;
 /// In place of an index, with nothing after it.
 const NO_KEY: u8 = u8::MAX;
 const NONCE_BYTES: usize = 16;
@@ -30,7 +31,7 @@ const TRAILER_BYTES: usize = 16;
 /// What a caller says of itself.
 #[derive(Clone, Copy)]
 pub struct Offer {
-    pub stands_for: Port,
+    pub stands_for: (Port, Slot),
     /// Its own express port.
     pub port: u16,
     /// Tells it from others with that IP address and port, as behind a router that translates addresses.
@@ -54,7 +55,8 @@ pub async fn call(
     keys: &[Arc<Credential>],
 ) -> Result<(), Failure> {
     let keys = &keys[..keys.len().min(NO_KEY.into())];
-    let mut said = vec![PURPOSES[stands_for as usize].0, VERSION];
+    let mut said =
+        vec![if stands_for.0 == Port::Bulk { FOR_BULK + stands_for.1 as u8 } else { FOR_EXPRESS }, VERSION];
     said.extend(port.to_be_bytes().into_iter().chain(number.get().to_be_bytes()).chain(nonce()));
     said.push(keys.len() as u8);
     said.extend(keys.iter().flat_map(|key| key.id.on_the_wire().to_be_bytes()));
@@ -70,17 +72,19 @@ pub async fn call(
     Ok(stream.write_all(&key.sign(&said)).await?)
 }
 
-/// The server's part, with a caller at `ip`. Returns the port that the connection stands in for, and the caller's address as the
+/// The server's part, with a caller at `peer`. Returns the port that the connection stands in for, and the caller's address as the
 /// lanes are to know it. `None` if the caller has been told that we hold none of its keys, which has cost no cryptography.
 pub async fn answer(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     peer: SocketAddr,
     keys: impl FnOnce() -> Option<Keys>,
-) -> io::Result<Option<(Port, SocketAddr)>> {
+) -> io::Result<Option<((Port, Slot), SocketAddr)>> {
     let mut said = Vec::new();
-    let [purpose] = hear(stream, &mut said).await?;
-    let (_, stands_for) =
-        PURPOSES.into_iter().find(|it| it.0 == purpose).ok_or(io::ErrorKind::InvalidData)?;
+    let stands_for = match hear(stream, &mut said).await? {
+        [FOR_EXPRESS] => (Port::Express, 0),
+        [purpose] if usize::from(purpose ^ FOR_BULK) < SLOTS => (Port::Bulk, (purpose ^ FOR_BULK).into()),
+        _ => return Err(io::ErrorKind::InvalidData.into()),
+    };
     if hear(stream, &mut said).await? != [VERSION] {
         stream.write_all(&[VERSION, NO_KEY]).await?;
         return Err(io::ErrorKind::Unsupported.into());
@@ -134,7 +138,7 @@ pub fn check_any_peer(bytes: &[u8]) {
     }
     let (keys, peer) = (Keys::from(Key::from([7; 32])), SocketAddr::from(([10, 0, 0, 1], 7400)));
     let stream = || tokio::io::join(bytes, tokio::io::sink());
-    let offer = Offer { stands_for: Port::Express, port: 1, number: NonZeroU32::MIN };
+    let offer = Offer { stands_for: (Port::Express, 0), port: 1, number: NonZeroU32::MIN };
     assert!(finish(call(&mut stream(), offer, &keys.for_carrier(peer))).is_err());
     assert!(!matches!(finish(answer(&mut stream(), peer, || Some(keys.clone()))), Ok(Some(_))));
 }

@@ -2,7 +2,7 @@ use lanebreak_proto::carrier::plain;
 
 use super::*;
 
-const OFFER: Offer = Offer { stands_for: Port::Bulk, port: 7400, number: NonZeroU32::MAX };
+const OFFER: Offer = Offer { stands_for: (Port::Bulk, 5), port: 7400, number: NonZeroU32::MAX };
 
 fn peer() -> SocketAddr {
     ([10, 0, 0, 1], 50_000).into()
@@ -12,7 +12,7 @@ fn key(byte: u8) -> Key {
     Key::from([byte; 32])
 }
 
-type Answer = io::Result<Option<(Port, SocketAddr)>>;
+type Answer = io::Result<Option<((Port, Slot), SocketAddr)>>;
 
 /// `meddle` sees each message, with its number, and may change it.
 async fn meet(
@@ -49,7 +49,7 @@ async fn any_key_that_both_ends_hold_will_do() {
     for (ours, theirs) in both {
         let (called, answered) = meet(&ours, &theirs, |_, _| ()).await;
         let (port, from) = called.map(|()| answered.unwrap().unwrap()).unwrap();
-        assert_eq!((port, plain(from)), (Port::Bulk, ([10, 0, 0, 1], 7400).into()));
+        assert_eq!((port, plain(from)), ((Port::Bulk, 5), ([10, 0, 0, 1], 7400).into()));
         assert_ne!(from, plain(from));
     }
 }

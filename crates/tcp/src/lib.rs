@@ -1,19 +1,21 @@
 //! Lanebreak's TCP port, and the **carrier** that takes sealed packets over TCP where UDP is blocked (section C of the protocol).
 //!
 //! The carrier lies below the lanes. To them a connection is one more socket, which may lose packets as any other does. So a
-//! change of carrier can repeat no call. Each lane of each peer has its own connection, which only the caller opens.
+//! change of carrier can repeat no call. Each lane of each peer has its own connections, which only the caller opens.
 //!
 //! | Module | Owns |
 //! |---|---|
 //! | `listener`, `strangers` | The TCP port, which TLS shares, and what failed handshakes may cost |
 //! | `echo`, `unanswered` | Whether UDP reaches a port, and which bulk ports to ask |
 //! | `fallback` | When a caller connects, and when it returns to UDP |
+//! | `dialer` | A caller's connections to one port |
 //! | `handshake` | The proof that both ends of a connection hold a key |
 //! | `connection`, `frames` | Packets in a stream of bytes |
 //! | `inlet` | Which of a lane's readers reads a connection |
 //! | `thread` | The one thread, which starts when it is first needed and touches a packet only if a connection is full |
 
 mod connection;
+mod dialer;
 mod echo;
 mod fallback;
 mod frames;
@@ -33,20 +35,27 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock};
 use std::time::{Duration, Instant};
 
 use lanebreak_proto::carrier::{ECHO, is_carried, reject_of};
-use lanebreak_proto::{Keys, Time, Transmit, bulk_address};
+use lanebreak_proto::{Addresses, Keys, Time, Transmit, bulk_address, partition_of};
 use lanebreak_udp::{Batch, Socket};
 use rustc_hash::FxHashMap;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 
 use self::connection::{Connection, End};
+use self::dialer::{Target, Turns};
 pub use self::echo::send_echo;
-use self::fallback::{Fallbacks, Target};
-pub use self::frames::Frames;
+use self::fallback::Fallbacks;
+pub use self::frames::{Frame, Frames};
 pub use self::inlet::Inlet;
 pub use self::listener::{Listener, connect, listen};
 use self::thread::Thread;
 use self::unanswered::Unanswered;
+
+/// A bulk packet has one of so many slots, by the byte that picks its thread. Each slot may have its own connection, so that a large
+/// message has several threads and flows, as by UDP. A slot that has none uses the first's, which is all that the express lane has.
+const SLOTS: usize = 8;
+type Slot = usize;
 
 /// One of an endpoint's two UDP ports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -72,8 +81,8 @@ pub trait Host: Send + Sync {
     /// The keys that it holds now. `None` here and below means that it has closed.
     fn keys(&self) -> Option<Keys>;
 
-    /// The first reader of a connection that stands in for `port`.
-    fn inlet(&self, port: Port, serves: bool) -> Option<Arc<Inlet>>;
+    /// The first reader of a connection that stands in for `port`. A bulk one has the packets of the thread for its `slot`.
+    fn inlet(&self, port: Port, slot: usize, serves: bool) -> Option<Arc<Inlet>>;
 
     /// Sends one datagram from `port`.
     fn send_by_udp(&self, port: Port, to: SocketAddr, packet: &[u8]);
@@ -91,17 +100,22 @@ pub struct Carrier {
     /// How many `connections` there are, and peers that have refused one. It is all that a send by UDP reads.
     count: AtomicUsize,
     /// By the address to which a lane sends.
-    connections: RwLock<FxHashMap<SocketAddr, Arc<Connection>>>,
+    connections: RwLock<FxHashMap<(SocketAddr, Slot), Sending>>,
     /// The endpoint and its address.
     host: OnceLock<(Arc<dyn Host>, SocketAddr)>,
     falls_back: AtomicBool,
     fallbacks: Fallbacks,
+    turns: Turns,
     unanswered: Unanswered,
     /// What waits for room in all connections together.
     backlog_bytes: Arc<AtomicUsize>,
     secret: RandomState,
     thread: Thread,
 }
+
+/// A connection, and what tells its caller that another slot has been sent to.
+type Sending = (Arc<Connection>, Wants);
+type Wants = Option<Arc<[Notify; SLOTS]>>;
 
 impl Carrier {
     /// Lets it work for the endpoint at the address `local`. Unless it `falls_back`, it opens no connection.
@@ -126,29 +140,36 @@ impl Carrier {
     pub async fn accept(self: Arc<Self>, mut stream: TcpStream) -> io::Result<()> {
         let host = &self.host.get().ok_or(io::ErrorKind::NotConnected)?.0;
         let peer = stream.peer_addr()?;
-        let Some((port, from)) = handshake::answer(&mut stream, peer, || host.keys()).await? else {
+        let Some(((port, slot), from)) = handshake::answer(&mut stream, peer, || host.keys()).await? else {
             return Ok(());
         };
-        // The rest are the application's, and the listener's.
+        // The rest are the application's, and the listener's. Further slots only add speed, so they leave room for first ones.
         let most = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 2);
-        if self.count.load(Relaxed) >= most {
+        if self.count.load(Relaxed) >= if slot == 0 { most } else { most / 4 } {
             static LOGGED: Seldom = Seldom::new();
-            LOGGED.then(|| {
-                tracing::warn!("{most} connections carry calls, so more are refused: raise `ulimit -n`")
-            });
+            if slot == 0 {
+                LOGGED.then(|| {
+                    tracing::warn!("{most} connections carry calls, so more are refused: raise `ulimit -n`")
+                });
+            }
             return Ok(());
         }
         let (local, inlet) =
-            (stream.local_addr()?, host.inlet(port, true).ok_or(io::ErrorKind::NotConnected)?);
+            (stream.local_addr()?, host.inlet(port, slot, true).ok_or(io::ErrorKind::NotConnected)?);
         let to = SocketAddr::new(local.ip().to_canonical(), local.port());
-        let open =
-            Connection::open(stream, End::Server, (port.of(from), port.of(to)), inlet, &self.backlog_bytes)?;
-        let in_use = self.take_up(&open);
+        let open = Connection::open(
+            stream,
+            End::Server,
+            Addresses { from: port.of(from), to: port.of(to) },
+            inlet,
+            &self.backlog_bytes,
+        )?;
+        let in_use = self.take_up(&open, slot, None);
         self.spawn(async move { (open.keep().await, drop(in_use)).0 })
     }
 
-    /// Sends a batch, and returns `true`, if its peer is reached by TCP. If the `reader` of the answers sends most of a
-    /// connection's batches, it is given the connection to read.
+    /// Sends a batch, and returns `true`, if its peer is reached by TCP. The express lane names the `reader` of the
+    /// answers, and the one that sends most of a connection's batches is given the connection to read.
     #[inline]
     pub fn send(&self, transmit: &Transmit, bytes: &[u8], reader: Option<&Arc<Inlet>>) -> bool {
         self.count.load(Relaxed) > 0 && self.send_if_connected(transmit, bytes, reader)
@@ -161,17 +182,32 @@ impl Carrier {
         if transmit.from.is_some() && !is_carried(transmit.to) {
             return false;
         }
-        let connection = self.connection_to(transmit.to);
-        if let Some(reject) =
-            reject_of(bytes).filter(|_| connection.is_none() && self.fallbacks.is_refused_by(transmit.to))
-        {
-            self.host.get().inspect(|(host, _)| host.post(transmit.to, &reject));
+        let Some((first, wants)) = self.connection_to(transmit.to, 0) else {
+            if let Some(reject) = reject_of(bytes).filter(|_| self.fallbacks.is_refused_by(transmit.to)) {
+                self.host.get().inspect(|(host, _)| host.post(transmit.to, &reject));
+            }
+            return false;
+        };
+        let (segment_bytes, mut left) = (transmit.segment_bytes, bytes);
+        let slot_of = |packet| if reader.is_some() { 0 } else { partition_of(packet, SLOTS) };
+        while !left.is_empty() {
+            let slot = slot_of(left);
+            let run = left
+                .chunks(segment_bytes)
+                .take_while(|packet| slot_of(packet) == slot)
+                .map(<[u8]>::len)
+                .sum();
+            let own = (slot > 0).then(|| self.connection_to(transmit.to, slot)).flatten();
+            wants.as_ref().filter(|_| slot > 0 && own.is_none()).inspect(|wants| wants[slot].notify_one());
+            own.as_ref().map_or(&first, |(own, _)| own).send(segment_bytes, &left[..run], reader);
+            left = &left[run..];
         }
-        connection.map(|connection| connection.send(transmit.segment_bytes, bytes, reader)).is_some()
+        first.note_use();
+        true
     }
 
-    fn connection_to(&self, address: SocketAddr) -> Option<Arc<Connection>> {
-        self.connections.read().unwrap_or_else(PoisonError::into_inner).get(&address).cloned()
+    fn connection_to(&self, address: SocketAddr, slot: Slot) -> Option<Sending> {
+        self.connections.read().unwrap_or_else(PoisonError::into_inner).get(&(address, slot)).cloned()
     }
 
     /// Learns that `peer` has answered no call or hello for a while, though it has been tried lately.
@@ -184,10 +220,10 @@ impl Carrier {
     pub fn on_bulk_sent(self: &Arc<Self>, now: Time, mut to: SocketAddr) {
         let is_silent = self.unanswered.on_sent(now, to);
         if is_silent || self.count.load(Relaxed) > 0 {
-            let has_connection = self.connection_to(to).is_some();
+            let has_connection = self.connection_to(to, 0).is_some();
             to.set_port(to.port().wrapping_sub(1));
             // Where the first port is blocked the second seldom is not, so it is asked at once.
-            if is_silent || !has_connection && self.connection_to(to).is_some() {
+            if is_silent || !has_connection && self.connection_to(to, 0).is_some() {
                 self.doubt(Target { peer: to, port: Port::Bulk });
             }
         }
@@ -215,16 +251,16 @@ impl Carrier {
         }
     }
 
-    /// How many connections carry packets: as a caller, and as a server.
-    pub fn connections(&self) -> [usize; 2] {
+    /// How many peers' lanes go by TCP: as a caller, and as a server.
+    pub fn fallbacks(&self) -> [usize; 2] {
         let all = self.connections.read().unwrap_or_else(PoisonError::into_inner);
-        let served = all.keys().filter(|&&address| is_carried(address)).count();
-        [all.len() - served, served]
+        [false, true]
+            .map(|serves| all.keys().filter(|&&(peer, slot)| slot == 0 && is_carried(peer) == serves).count())
     }
 
     /// Whether what we send to this port of `peer` goes by TCP.
     pub fn carries(&self, peer: SocketAddr, port: Port) -> bool {
-        self.connection_to(port.of(peer)).is_some()
+        self.connection_to(port.of(peer), 0).is_some()
     }
 
     /// Returns once the connections have ended, and the port that [`Self::serve`] was given is free.
@@ -249,22 +285,28 @@ impl Carrier {
     }
 
     /// Has the lanes send by `connection`, for as long as the result is kept. An earlier one to that address ends.
-    fn take_up(self: &Arc<Self>, connection: &Arc<Connection>) -> InUse {
-        let mut all = self.connections.write().unwrap_or_else(PoisonError::into_inner);
-        all.insert(connection.addresses.0, connection.clone()).inspect(|earlier| earlier.end());
+    fn take_up(self: &Arc<Self>, connection: &Arc<Connection>, slot: Slot, wants: Wants) -> InUse {
+        let (mut all, key) = (
+            self.connections.write().unwrap_or_else(PoisonError::into_inner),
+            (connection.addresses.from, slot),
+        );
+        all.insert(key, (connection.clone(), wants)).inspect(|(earlier, _)| earlier.end());
         self.count.fetch_add(1, Relaxed);
-        InUse(self.clone(), connection.clone())
+        InUse(self.clone(), connection.clone(), slot)
     }
 }
 
-struct InUse(Arc<Carrier>, Arc<Connection>);
+struct InUse(Arc<Carrier>, Arc<Connection>, Slot);
 
 impl Drop for InUse {
     fn drop(&mut self) {
-        let Self(carrier, connection) = self;
-        let mut all = carrier.connections.write().unwrap_or_else(PoisonError::into_inner);
-        if all.get(&connection.addresses.0).is_some_and(|latest| Arc::ptr_eq(latest, connection)) {
-            all.remove(&connection.addresses.0);
+        let Self(carrier, connection, slot) = self;
+        let (mut all, key) = (
+            carrier.connections.write().unwrap_or_else(PoisonError::into_inner),
+            (connection.addresses.from, *slot),
+        );
+        if all.get(&key).is_some_and(|(latest, _)| Arc::ptr_eq(latest, connection)) {
+            all.remove(&key);
         }
         carrier.count.fetch_sub(1, Relaxed);
     }

@@ -43,7 +43,7 @@ pub use own_descriptors::read_without_descriptors;
 pub use pages::{HUGE_PAGE_BYTES, prefer_huge_pages};
 #[doc(hidden)]
 pub use process::Process;
-pub use receive::{Batch, Inbox};
+pub use receive::{Batch, Inbox, read_stamped, stamp_segments};
 pub use routes::{NextHop, next_hop, route_mtu, unresolved_neighbours};
 pub use scheduling::{never_preempt, restore_time_slice, shorten_time_slice, tighten_timers};
 pub use send::{Envelope, MAX_BATCH_BYTES};

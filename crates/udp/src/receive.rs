@@ -191,7 +191,7 @@ impl Socket {
         inbox.asked =
             if std::mem::take(&mut inbox.filled) == 0 && !inbox.is_eager { 1 } else { inbox.slots.len() };
         if inbox.asked == 1 {
-            inbox.filled = self.receive_one(&mut inbox.slots[0], &mut inbox.bytes[..SLOT_BYTES])?.into();
+            inbox.filled = inbox.slots[0].receive(&self.inner, &mut inbox.bytes[..SLOT_BYTES])?.into();
             return Ok(inbox.filled);
         }
         let (fd, slots) = (self.inner.as_raw_fd(), inbox.slots.len());
@@ -215,17 +215,33 @@ impl Socket {
     /// Receives one batch into memory that the caller can keep. Under 64 KiB of it may cut the batch short.
     pub fn receive_into<'a>(&self, bytes: &'a mut [u8]) -> io::Result<Option<Batch<'a>>> {
         let mut slot = Slot::new();
-        Ok(self.receive_one(&mut slot, bytes)?.then(|| slot.batch(bytes)))
+        Ok(slot.receive(&self.inner, bytes)?.then(|| slot.batch(bytes)))
     }
+}
 
-    /// Returns whether there was a batch.
-    fn receive_one(&self, slot: &mut Slot, bytes: &mut [u8]) -> io::Result<bool> {
-        let mut header = slot.header(bytes);
-        // SAFETY: `header` points at `slot` and `bytes`, which outlive the call.
-        let result = unsafe { libc::syscall(libc::SYS_recvmsg, self.inner.as_raw_fd(), &raw mut header, 0) };
+impl Slot {
+    /// Returns whether anything came.
+    fn receive(&mut self, socket: &impl AsRawFd, bytes: &mut [u8]) -> io::Result<bool> {
+        let mut header = self.header(bytes);
+        // SAFETY: `header` points at `self` and `bytes`, which outlive the call.
+        let result = unsafe { libc::syscall(libc::SYS_recvmsg, socket.as_raw_fd(), &raw mut header, 0) };
         let length = unless_empty(check(result))?;
-        Ok(length.inspect(|&length| slot.note_lengths(&header, length as usize)).is_some())
+        Ok(length.inspect(|&length| self.note_lengths(&header, length as usize)).is_some())
     }
+}
+
+/// Has the kernel note when a TCP connection's segments arrive, for [`read_stamped`].
+pub fn stamp_segments(connection: &impl AsRawFd) -> io::Result<()> {
+    crate::sys::set_option(connection, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)
+}
+
+/// Reads a TCP connection that does not block. If anything waits, returns its length and when the last of it reached this host.
+pub fn read_stamped(
+    connection: &impl AsRawFd,
+    bytes: &mut [u8],
+) -> io::Result<Option<(usize, Option<SystemTime>)>> {
+    let mut slot = Slot::new();
+    Ok(slot.receive(connection, bytes)?.then(|| (slot.length, slot.ancillary.parse().arrived)))
 }
 
 fn unless_empty<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -283,9 +283,9 @@ impl BulkLane {
         self.shared.control.upgrade()
     }
 
-    /// The thread that is to read a new TCP connection.
-    pub fn next_inlet(&self) -> Arc<Inlet> {
-        self.shared.shards[fastrand::usize(..self.shared.shards.len())].inlet.clone()
+    /// That of the thread for packets whose partition byte is `byte`.
+    pub fn inlet_for(&self, byte: usize) -> Arc<Inlet> {
+        self.shared.shards[byte % self.shared.shards.len()].inlet.clone()
     }
 
     pub fn ledger(&self) -> &Arc<Ledger> {

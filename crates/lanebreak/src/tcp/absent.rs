@@ -3,8 +3,9 @@
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::time::SystemTime;
 
-use lanebreak_proto::{Time, Transmit};
+use lanebreak_proto::{Addresses, Time, Transmit};
 use lanebreak_udp::{Batch, Socket};
 
 use crate::BindError;
@@ -43,7 +44,7 @@ impl Carrier {
 
     pub fn on_bulk_heard(&self, _: SocketAddr) {}
 
-    pub fn connections(&self) -> [usize; 2] {
+    pub fn fallbacks(&self) -> [usize; 2] {
         [0; 2]
     }
 
@@ -69,10 +70,17 @@ impl Inlet {
 }
 
 #[derive(Default)]
-pub(crate) struct Frames(Vec<(SocketAddr, SocketAddr, usize, &'static [u8])>);
+pub(crate) struct Frames {}
+
+pub(crate) struct Frame<'a> {
+    pub addresses: Addresses,
+    pub segment_bytes: usize,
+    pub arrived: Option<SystemTime>,
+    pub bytes: &'a [u8],
+}
 
 impl Frames {
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (SocketAddr, SocketAddr, usize, &[u8])> {
-        self.0.iter().copied()
+    pub fn iter(&self) -> std::iter::Empty<Frame<'_>> {
+        std::iter::empty()
     }
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use lanebreak_proto::Keys;
-pub(crate) use lanebreak_tcp::{Carrier, Frames, Inlet};
+pub(crate) use lanebreak_tcp::{Carrier, Frame, Frames, Inlet};
 use lanebreak_tcp::{Host, Listener, Port};
 
 use crate::crew::Crew;
@@ -102,12 +102,12 @@ impl Host for Ties {
         Some(self.lanes.upgrade()?.keyring.calling_keys())
     }
 
-    fn inlet(&self, port: Port, serves: bool) -> Option<Arc<Inlet>> {
+    fn inlet(&self, port: Port, slot: usize, serves: bool) -> Option<Arc<Inlet>> {
         let lanes = self.lanes.upgrade()?;
         match (port, serves) {
             (Port::Express, true) => lanes.servers().next().map(|first| first.inlet()),
             (Port::Express, false) => lanes.callers().next().map(|first| first.inlet()),
-            (Port::Bulk, _) => Some(lanes.bulk.next_inlet()),
+            (Port::Bulk, _) => Some(lanes.bulk.inlet_for(slot)),
         }
     }
 

@@ -66,7 +66,7 @@ fn by_tcp(caller: &Endpoint) -> [bool; 2] {
 
 fn gauge(endpoint: &Endpoint, side: &str) -> usize {
     let (page, name) =
-        (endpoint.metrics().to_string(), format!("lanebreak_tcp_connections{{side=\"{side}\"}} "));
+        (endpoint.metrics().to_string(), format!("lanebreak_tcp_fallbacks{{side=\"{side}\"}} "));
     page.lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap()
 }
 

@@ -71,7 +71,7 @@ fn strangers_hold_few_descriptors_and_keep_no_member_out() {
             let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
             socket.bind(&SocketAddr::from(([127, 0, 0, 66], 0)).into()).unwrap();
             socket.connect(&server.address().into()).unwrap();
-            let words: [&[u8]; 4] = [b"", &[0x21], b"GET / HTTP/1.1\r\n\r\n", &[0x22; 2_000]];
+            let words: [&[u8]; 4] = [b"", &[0x21], b"GET / HTTP/1.1\r\n\r\n", &[0x30; 2_000]];
             _ = socket.send(words[nth % 2 + 2 * usize::from(nth < 20)]);
             TcpStream::from(socket)
         };

@@ -131,8 +131,9 @@ impl KernelRack {
         by_rack.iter().try_for_each(|(&rack, commands)| self.routers[rack].run("tc", commands))
     }
 
-    /// Has every switch drop all UDP.
-    pub fn block_udp(&self) -> io::Result<()> {
+    /// Has every switch drop all UDP. The taps know bulk by its UDP port, so stalls are then not measured.
+    pub fn block_udp(&mut self) -> io::Result<()> {
+        self.taps = None;
         self.routers.iter().try_for_each(|router| router.run("ip", "rule add ipproto udp blackhole"))
     }
 

@@ -52,7 +52,7 @@ impl Rack {
     ) -> io::Result<Self> {
         let fabric = fabric(&workload.topology, !options.no_priorities);
         if options.rack == RackKind::Kernel {
-            let rack = KernelRack::build(workload, fabric)?;
+            let mut rack = KernelRack::build(workload, fabric)?;
             options.no_udp.then(|| rack.block_udp()).transpose()?;
             return Ok(Self::Kernel(rack));
         }
