@@ -10,7 +10,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lanebreak_proto::Addresses;
 use lanebreak_udp::Unshared;
@@ -25,8 +25,8 @@ use crate::{Inlet, lock};
 const MAX_BACKLOG_BYTES: usize = 8 << 20;
 /// Of all of an endpoint's connections together.
 const MAX_BACKLOGS_BYTES: usize = 128 << 20;
-/// A connection goes to another reader once that has sent so many batches in a row.
-const MOVE_AFTER: u8 = 8;
+/// A reader that has sent nothing for so long leaves a connection to those that have.
+const READS_FOR: Duration = Duration::from_millis(100);
 /// It keeps a router's entry for an idle connection, and finds a peer whose host has gone.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 /// Only a caller can replace a connection, so a server bears a silent one for this long.
@@ -53,10 +53,8 @@ pub struct Connection {
 
 struct Writer {
     backlog: VecDeque<u8>,
-    /// `None` once the connection has ended.
-    inlet: Option<Arc<Inlet>>,
-    /// How many batches in a row another reader has sent.
-    by_others: u8,
+    /// Who reads it, and when each last sent. Nobody does once it has ended.
+    readers: Vec<(Arc<Inlet>, Instant)>,
 }
 
 /// Keeps a connection open.
@@ -81,7 +79,8 @@ impl Connection {
         let open = Open(Arc::new(Self {
             socket,
             addresses,
-            writer: Writer { backlog: VecDeque::new(), inlet: Some(inlet.clone()), by_others: 0 }.into(),
+            writer: Writer { backlog: VecDeque::new(), readers: vec![(inlet.clone(), Instant::now())] }
+                .into(),
             unfinished: Mutex::default(),
             is_used: true.into(),
             has_ended: false.into(),
@@ -146,15 +145,17 @@ impl Connection {
         }
     }
 
-    /// What one reader reads for another costs a copy and a waking.
-    fn follow(self: &Arc<Self>, writer: &mut Writer, reader: &Arc<Inlet>) -> io::Result<()> {
-        let Some(inlet) = &mut writer.inlet else { return Ok(()) };
-        writer.by_others = if Arc::ptr_eq(inlet, reader) { 0 } else { writer.by_others + 1 };
-        if writer.by_others == MOVE_AFTER {
-            writer.by_others = 0;
-            reader.add(self)?;
-            std::mem::replace(inlet, reader.clone()).remove(self);
+    /// A partition that awaits no answer may leave its sockets unread for long. So each that sends reads the connection itself.
+    fn follow(self: &Arc<Self>, Writer { readers, .. }: &mut Writer, sender: &Arc<Inlet>) -> io::Result<()> {
+        let now = Instant::now();
+        match readers.iter().position(|(inlet, _)| Arc::ptr_eq(inlet, sender)) {
+            Some(known) => readers[known].1 = now,
+            None if readers.is_empty() => {}
+            None => sender.add(self).map(|()| readers.push((sender.clone(), now)))?,
         }
+        readers
+            .extract_if(.., |(_, sent_at)| now > *sent_at + READS_FOR)
+            .for_each(|(inlet, _)| inlet.remove(self));
         Ok(())
     }
 
@@ -185,7 +186,7 @@ impl Connection {
     /// What the kernel has taken still leaves.
     pub fn end(&self) {
         let mut writer = lock(&self.writer);
-        writer.inlet.take().inspect(|inlet| inlet.remove(self));
+        writer.readers.drain(..).for_each(|(inlet, _)| inlet.remove(self));
         self.all_backlogs.fetch_sub(std::mem::take(&mut writer.backlog).len(), Relaxed);
         self.shut();
         self.has_ended.store(true, Relaxed);

@@ -79,11 +79,16 @@ async fn what_a_peer_sent_before_it_closed_is_read_even_after_a_send_has_failed(
 }
 
 #[tokio::test]
-async fn a_connection_goes_to_the_reader_that_keeps_sending_by_it() {
+async fn a_connection_is_read_by_each_reader_that_sends_by_it_and_in_the_end_by_no_other() {
     let Pair { ends: [near, _far], inlets, outer, .. } = pair().await;
     let other = Inlet::within(Some(outer.clone()));
-    [&other, &inlets[0]].repeat(50).into_iter().for_each(|reader| near.send(1, b"x", Some(reader)));
-    assert!(inlets[0].has_any() && !other.has_any());
-    (0..MOVE_AFTER).for_each(|_| near.send(1, b"x", Some(&other)));
+    for reader in [&other, &inlets[0], &other] {
+        near.send(1, b"x", Some(reader));
+        assert!(reader.has_any());
+    }
+    std::thread::sleep(2 * READS_FOR);
+    near.send(1, b"x", Some(&other));
     assert!(!inlets[0].has_any() && other.has_any());
+    drop(near);
+    assert!(!other.has_any());
 }

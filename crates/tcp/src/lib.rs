@@ -169,7 +169,7 @@ impl Carrier {
     }
 
     /// Sends a batch, and returns `true`, if its peer is reached by TCP. The express lane names the `reader` of the
-    /// answers, and the one that sends most of a connection's batches is given the connection to read.
+    /// answers, which then reads the connection.
     #[inline]
     pub fn send(&self, transmit: &Transmit, bytes: &[u8], reader: Option<&Arc<Inlet>>) -> bool {
         self.count.load(Relaxed) > 0 && self.send_if_connected(transmit, bytes, reader)
