@@ -24,6 +24,12 @@ const INITIAL_WINDOW: f32 = 10.0;
 const SILENT_ROUND_TRIPS: f32 = 4.0;
 /// A longer silence is an outage, and no overload.
 const OUTAGE: Duration = Duration::from_millis(250);
+/// A delay that begins this long comes of a pause, unless it grows by as much again. That allowance shrinks by so many seconds
+/// a second, so a queue that stands is soon found out.
+const PAUSE: f32 = 0.2;
+const LEAST_DRAIN: f32 = 0.1;
+/// A caller with no more open calls than this adds little to such a backlog.
+const LIGHT_CALLS: f32 = 2.0 * INITIAL_WINDOW;
 /// A limit lapses once no answer has needed it for so long, beyond twice the time that the last such answer took.
 const LAPSE: Duration = Duration::from_millis(500);
 
@@ -51,6 +57,8 @@ pub struct Gate {
     /// By how many calls the delayed ones outnumber the others, and since when they have.
     votes: u32,
     delayed_since: Time,
+    /// The delay with which that began.
+    first_delay: f32,
     limit: Option<Box<Limit>>,
 }
 
@@ -124,16 +132,21 @@ impl Gate {
             .is_some_and(|limit| limit.moving_since <= since && !limit.is_silent(now, self.open))
     }
 
-    /// Begins a limit if the trouble has lasted. A pause does not last: the answers that it has delayed all come at once.
+    /// Begins a limit if the trouble has lasted. A pause does not last: the answers that it has delayed all come at once,
+    /// or leave a backlog that drains by itself. A light caller's limit could then only change who waits.
     #[cold]
     fn consider_limit(&mut self, now: Time, sample: &Sample) {
         let ratio = sample.ratio(sample.position, 0.0);
         if self.votes == 0 {
-            self.delayed_since = now;
+            (self.delayed_since, self.first_delay) = (now, sample.in_hosts);
         }
         self.votes =
             self.votes.saturating_add_signed(sample.calls.cast_signed() * if ratio < 1.0 { 1 } else { -1 });
-        let is_delayed = ratio < 1.0 && now - self.delayed_since >= seconds(HOST_TARGET);
+        let lasted = (now - self.delayed_since).as_secs_f32();
+        let drains = sample.position <= LIGHT_CALLS
+            && self.first_delay >= PAUSE
+            && sample.in_hosts < self.first_delay + PAUSE - lasted * LEAST_DRAIN;
+        let is_delayed = ratio < 1.0 && lasted >= HOST_TARGET && !drains;
         self.limit = is_delayed.then(|| {
             self.votes = 0;
             let open = sample.position.max(self.open as f32).max(INITIAL_WINDOW);
