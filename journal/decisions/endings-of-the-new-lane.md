@@ -36,7 +36,7 @@ A channel whose first packet comes after the close gets its goodbye in answer to
 ## What is left
 
 - **A call that moves to a successor takes one round trip more than in the old lane**, since the watermark is not in the welcome. With round trips of 600 ms, a call that crosses a crash runs out of time before it hears, and ends *unknown*. `a_restart_costs_no_call_of_such_a_caller_while_its_calls_wait` shows it.
-  The welcome is as long as the hello already (K7), and other shards would still need INHERIT, so a second way was not built.
+  The welcome is as long as the hello already (K7), and other shards would still need INHERIT, so a second way was not built. [That was wrong](what-the-old-tests-found.md#the-watermark-is-back-in-the-welcome), and INHERIT has gone.
 - A channel that was never opened learns of the close only if another channel of its session gets its goodbye, or its own packet reaches a lingering server.
 - An endpoint's count of sessions is of channels, so it leaves out unconfirmed sessions.
 

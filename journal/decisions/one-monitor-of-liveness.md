@@ -6,6 +6,8 @@
 - Silence was counted for each port and each partition. A host of eight processes had to be found dead eight times.
 - Each suspect got a hello every 400 ms from each partition in use. For a rack of 40 that is 800 a second from one partition, and by calculation 15 million from the fleet.
 
+**The ration of probes and the inheritance of a host's silence have since [been changed](what-the-old-tests-found.md#suspects-the-promises-stay), to keep P38 and P39.** The rules and figures below are from before that.
+
 ## The rules
 
 These hold on [the new lane](the-new-lane.md). The default of F2 holds on both.

@@ -99,7 +99,7 @@ A token (V2) is for the session, so the WELCOME's validates every channel.
 
 ### Watermarks
 
-One HELLO now stands for many channels, so the WELCOME no longer has a watermark. Its `succession:8 clock:4` become `clock:8 tenure_ms:4`, and the tenure saturates. After a restart each shard asks by INHERIT, with the *session's* check, since its channel may never have arrived. That costs a moved call one more round trip.
+One HELLO now stands for many channels, so the WELCOME no longer has a watermark. Its `succession:8 clock:4` become `clock:8 tenure_ms:4`, and the tenure saturates. After a restart each shard asks by INHERIT, with the *session's* check, since its channel may never have arrived. That costs a moved call one more round trip, so [the watermark later went back into the WELCOME](what-the-old-tests-found.md#the-watermark-is-back-in-the-welcome), and both frames went.
 
 Each serving shard has a file for its channels. One more file has, for each session, a bit for each channel that was opened, stored after the channel's own slot and before it runs a call. So a successor can tell a channel that never arrived, whose watermark is 0, from one whose file is missing.
 
