@@ -136,7 +136,7 @@ fn encode_counters(encoder: &mut DescriptorEncoder<'_>, stats: &Stats) -> fmt::R
 fn encode_gauges(encoder: &mut DescriptorEncoder<'_>, stats: &Stats, lanes: &Lanes) -> fmt::Result {
     let (waiting_requests, waiting_bytes) = lanes.accounting.waiting();
     for (name, help, value) in [
-        ("sessions", "Open sessions, as caller and as server.", stats.sessions),
+        ("sessions", "Open channels of sessions, as caller and as server.", stats.sessions),
         ("unfinished_calls", "Calls under way, as caller and as server.", stats.unfinished_calls),
         ("waiting_requests", "Requests whose handlers have not started.", waiting_requests),
         ("waiting_bytes", "Memory held for requests whose handlers have not started.", waiting_bytes),
