@@ -286,7 +286,7 @@ impl Monitor {
             }
             if let Some(host) = hosts.get_mut(&name.0).filter(|_| port.silence.length >= TICK)
                 && probes.len() < SIBLINGS_PER_TICK
-                && std::mem::replace(&mut latest_host, Some(name.0)) != Some(name.0)
+                && latest_host.replace(name.0) != Some(name.0)
             {
                 probes.extend(
                     std::iter::from_fn(|| host.ask(port.callee.address, &next_known)).take(SIBLINGS_PER_HOST),
