@@ -11,7 +11,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use crate::judged::Run;
 
 #[test]
-fn on_two_cores_an_overload_is_scaled_down_and_breaks_no_promise() {
+fn on_two_cores_an_overload_breaks_no_promise() {
     run_on_two_cores("overload");
 }
 

@@ -14,7 +14,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::ops::RangeInclusive;
 use std::panic::{self, AssertUnwindSafe};
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
 pub use stopwatch::Stopwatch;
@@ -178,11 +178,12 @@ fn run_again(wrapper: &[&str], case: Option<&str>) -> Result<(), String> {
     }
 }
 
-/// As [`UdpSocket::recv_from`]. With a timeout, that fails if the process is stopped and continued, and this does not.
+/// As [`UdpSocket::recv_from`]. With a timeout, that fails if the process is stopped and continued. This fails only once the time is up.
 pub fn receive(socket: &UdpSocket, packet: &mut [u8]) -> io::Result<(usize, SocketAddr)> {
+    let (began, timeout) = (Instant::now(), socket.read_timeout()?.unwrap_or(Duration::MAX));
     loop {
         match socket.recv_from(packet) {
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) if error.kind() == io::ErrorKind::Interrupted && began.elapsed() < timeout => {}
             result => return result,
         }
     }

@@ -75,12 +75,8 @@ impl Stopwatch {
 
     /// The time since the start for which all cores ran.
     pub fn elapsed(self) -> Duration {
-        self.until(Instant::now())
-    }
-
-    /// The same, up to an earlier moment.
-    pub fn until(self, end: Instant) -> Duration {
-        end.saturating_duration_since(self.0) - self.stalled_in(self.0..end)
+        let now = Instant::now();
+        now - self.0 - self.stalled_in(self.0..now)
     }
 
     /// The time since the start for which some core stood still.
@@ -88,8 +84,7 @@ impl Stopwatch {
         self.stalled_in(self.0..Instant::now())
     }
 
-    /// The same for a part of that time.
-    pub fn stalled_in(self, span: Range<Instant>) -> Duration {
+    fn stalled_in(self, span: Range<Instant>) -> Duration {
         let (stalls, now) = (stalls(), Instant::now());
         let present = stalls.due.iter().filter(|&&due| now > due + TICK).map(|&due| due..now);
         let spans =
@@ -114,13 +109,6 @@ impl Stopwatch {
             }
         }
         None
-    }
-
-    /// Sleeps until it shows `time`.
-    pub fn sleep_until(self, time: Duration) {
-        while let Some(rest) = time.checked_sub(self.elapsed()) {
-            thread::sleep(rest);
-        }
     }
 }
 

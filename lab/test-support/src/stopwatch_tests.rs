@@ -26,7 +26,9 @@ fn it_stands_still_while_its_process_is_stopped_and_then_goes_on() {
         let (watch, freeze) = (Stopwatch::start(), "kill -STOP $PPID; sleep 0.5; kill -CONT $PPID");
         assert!(Command::new("sh").args(["-c", freeze]).status().unwrap().success());
         assert!(watch.stalled() > Duration::from_millis(400), "{:?}", watch.stalled());
-        watch.sleep_until(Duration::from_millis(200));
+        while watch.elapsed() < Duration::from_millis(200) {
+            thread::sleep(TICK);
+        }
         assert!(watch.0.elapsed() > Duration::from_millis(600));
     });
 }

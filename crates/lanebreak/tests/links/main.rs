@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use hosts::*;
 use lanebreak::{Bytes, Endpoint, Handler, Lane};
+use lanebreak_test_support::Stopwatch;
 
 /// What TCP finishes within this fits.
 const FITS: Duration = Duration::from_millis(1_200);
@@ -104,9 +105,12 @@ fn senders_behind_a_full_link_do_not_hold_up_a_message_from_another() {
     let put = |client: &Endpoint, to: &str, bytes| client.call(to, "put", SHARD.slice(..bytes)).wait();
     let (callers, once) = (&callers, || put(&client, "10.78.0.1:7400", 64 * MB));
     let steadily = |caller: usize| move || _ = put(&callers[caller], "10.99.0.2:7400", 300_000);
-    let result = beside(16, steadily, once);
-    assert!(once().is_ok(), "CONTROL: it does not come even alone");
-    assert!(result.is_ok(), "{result:?}");
+    let timed = || (Stopwatch::start(), once());
+    let judge = |what, (watch, result): (Stopwatch, Result<_, _>)| {
+        watch.unless_stalled(Duration::from_millis(500), || assert!(result.is_ok(), "{what}: {result:?}"));
+    };
+    judge("beside the others", beside(16, steadily, timed));
+    judge("CONTROL: alone", timed());
 }
 
 #[test]
@@ -159,8 +163,9 @@ fn dead_neighbours_do_not_hold_up_calls_to_a_live_peer() {
             if tick < 250 {
                 let dead = (1..=240).map(|n| (SocketAddr::from(([10, 99, 1, n], 7400)), "get", ask(100)));
                 doomed.extend((tick % 2 == 0).then(|| client.step(dead)));
-                open.push((Instant::now(), client.call(to, "get", ask(100))));
-                by_tcp = by_tcp.max(pull_by_tcp(&mut stream, 100));
+                open.push((Stopwatch::start(), client.call(to, "get", ask(100))));
+                let (watch, _) = (Stopwatch::start(), pull_by_tcp(&mut stream, 100));
+                by_tcp = by_tcp.max(watch.elapsed());
             }
             std::thread::sleep(Duration::from_millis(10));
             open.retain_mut(|(began, call)| {

@@ -19,8 +19,9 @@ async fn outlast(server: Builder, hoarder: fn(Hoard) -> Handler, bytes: usize, l
     let mut responses = Client::new(&calling, serving.address(), "talk").open(requests).await.unwrap();
 
     // The stream's own calls may have the room for a moment.
-    let hoarding = async || calling.call(serving.address(), "hoard", vec![1; bytes]).await.unwrap_err();
-    while hoarding().await.outcome() == Outcome::NotExecuted {}
+    while hoard.lock().unwrap().is_empty() {
+        calling.call(serving.address(), "hoard", vec![1; bytes]).await.unwrap_err();
+    }
     sender.send(item(7)).await.unwrap();
     if bytes == 0 {
         expect(&mut responses, 7..8).await;

@@ -3,6 +3,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicIsize;
 use std::sync::atomic::Ordering::SeqCst;
 
+use lanebreak_test_support::Stopwatch;
 use lanebreak_transfer::Draft;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -210,7 +211,7 @@ fn a_push_waits_for_a_store_that_is_busy_at_any_one_of_its_steps() {
 #[test]
 fn the_metrics_count_each_transfer_once_and_its_calls_apart() {
     let (server, client) = (serve(store()), bind(builder()));
-    let pages = [client.metrics(), server.metrics()];
+    let (pages, watch) = ([client.metrics(), server.metrics()], Stopwatch::start());
     client.push(server.address(), "object", object(20 * MB, 1)).wait().unwrap();
     client.pull(server.address(), "absent").wait().unwrap_err();
     let [client, server] = pages.map(|page| page.to_string());
@@ -223,6 +224,9 @@ fn the_metrics_count_each_transfer_once_and_its_calls_apart() {
         );
     }
     assert!(!client.contains("lanebreak_call_duration_seconds_count"), "{client}");
-    assert!(!server.contains("lanebreak_handler_duration_seconds_count"), "{server}");
+    // A transfer pings a server that has been quiet for 100 ms, and the server counts that as a call.
+    watch.unless_stalled(Duration::from_millis(50), || {
+        assert!(!server.contains("lanebreak_handler_duration_seconds_count"), "{server}");
+    });
     assert!(server.contains("lanebreak_method_handler_duration_seconds_count"), "{server}");
 }

@@ -6,6 +6,7 @@ use std::task::{Context, Wake, Waker};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use lanebreak_test_support::Stopwatch;
 use tokio::runtime::Runtime;
 
 use super::*;
@@ -71,14 +72,11 @@ fn trap_background(endpoint: &Endpoint) -> (mpsc::Sender<()>, Call) {
     std::iter::repeat_with(try_once).flatten().next().unwrap()
 }
 
-/// Asserts that `wait` ends within the slack after `timeout`, and as much more as a plain timer was late.
+/// Asserts that `wait` ends within the slack after `timeout`.
 fn assert_in_time(timeout: Duration, wait: impl FnOnce()) {
-    let (began, span) = (Instant::now(), timeout + SLACK / 2);
-    let control =
-        thread::spawn(move || (thread::sleep(span.saturating_sub(began.elapsed())), began.elapsed()).1);
-    wait();
-    let (took, control) = (began.elapsed(), control.join().unwrap());
-    assert!(took < control + SLACK / 2, "it took {took:?}, and a plain timer {control:?}");
+    let (watch, ()) = (Stopwatch::start(), wait());
+    let took = watch.elapsed();
+    assert!(took < timeout + SLACK, "it took {took:?}");
 }
 
 #[test]
@@ -90,7 +88,7 @@ fn a_thread_that_stops_in_the_middle_of_a_turn_delays_no_deadline() {
     left.cancel();
     let awaited = thread::spawn(move || awaited.wait());
     let timed_step = || {
-        let (began, step) = (Instant::now(), client.step([(server.address(), "echo", ""); 300]));
+        let (began, step) = (Stopwatch::start(), client.step([(server.address(), "echo", ""); 300]));
         async move { (step.await, began.elapsed()) }
     };
     let (blocking, task) = (timed_step(), runtime.spawn(timed_step()));
