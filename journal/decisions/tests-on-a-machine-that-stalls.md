@@ -27,6 +27,7 @@ The failed run kept no such log, so that its spell was of this kind is an infere
 | 20% of the time, for 100 to 300 ms | 1,658 in Rust | 10 |
 | 25%, for 100 to 300 ms | Python's and the networks' | 1 |
 | 60%, for 50 to 150 ms, after the first fixes | 1,692 in Rust | 13 |
+| The same | Python's | 2 |
 
 A signal is not quite a stall. It fails a `recv` that has a timeout, which ended four tests' relays, and it counts as a waking. So three tests in `wakings.rs` fail under the script, and are unchanged.
 

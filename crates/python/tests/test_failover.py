@@ -66,7 +66,7 @@ def test_an_endpoint_or_one_call_fails_fast_until_the_peer_returns(style, run, p
         before = failed_fast(hasty)
         for fail_fast, counted_as in [(False, 0), (None, 1), (True, 2)]:
             with pytest.raises(errors.Unreachable):
-                run(hasty.call(peer.address, "echo", timeout=0.1, fail_fast=fail_fast))
+                run(hasty.call(peer.address, "echo", fail_fast=fail_fast))
             assert failed_fast(hasty) == before + counted_as
         peer.start()
         eventually(lambda: not hasty.suspects())
@@ -92,16 +92,18 @@ def test_results_come_as_they_arrive_and_closing_cancels_the_rest(caller, run, c
     eventually(lambda: counted(client, peer, "released") == 1)
 
 
-def test_arrivals_that_another_thread_closes_end_only_when_their_requests_are_free(client, dead):
-    for _ in range(50):
-        request = bytearray(100_000)
-        arrivals = client.arrivals([(dead, "echo", request)] * 200)
-        closing = threading.Timer(0.002, arrivals.close)
-        closing.start()
-        with pytest.raises(errors.CutShort):
-            next(arrivals)
-        assert can_resize(request)
-        closing.join()
+def test_arrivals_that_another_thread_closes_end_only_when_their_requests_are_free(dead):
+    # On a slow machine the rounds last for so long that calls would begin to fail fast.
+    with lanebreak.Endpoint("127.0.0.1:0", fail_fast=False) as client:
+        for _ in range(50):
+            request = bytearray(100_000)
+            arrivals = client.arrivals([(dead, "echo", request)] * 200)
+            closing = threading.Timer(0.002, arrivals.close)
+            closing.start()
+            with pytest.raises(errors.CutShort):
+                next(arrivals)
+            assert can_resize(request)
+            closing.join()
 
 
 def test_arrivals_end_after_the_last(caller, run, peer):
