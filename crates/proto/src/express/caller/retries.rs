@@ -95,6 +95,13 @@ impl<T> Caller<T> {
         self.line_up(peer);
     }
 
+    /// The silent peers that wait for a retry, and for how long each has been retried in vain.
+    pub(super) fn silent_peers(&self, now: Time) -> impl Iterator<Item = (PeerKey, Duration)> {
+        self.retries.lines[1].iter().filter_map(move |&(_, key)| {
+            Some((key, now - self.peers.all.get(key)?.link.as_ref()?.overdue.as_ref()?.since))
+        })
+    }
+
     /// Takes a packet from a peer that has had timeouts.
     #[cold]
     pub(super) fn end_silence(&mut self, key: PeerKey) {

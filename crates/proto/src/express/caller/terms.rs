@@ -209,6 +209,10 @@ impl<T> Caller<T> {
         self.network.doubts.has_lost_marks |= has_lost_marks;
         if has_shrunk || has_lost_marks {
             self.network.doubts.on_finding(now);
+            // The fault may lie at our own end, and their next retries are up to 200 ms away.
+            for (peer, age) in Vec::from_iter(self.silent_peers(now).take(MAX_PROMPT_PROBES)) {
+                self.knock(now, peer, (age, false));
+            }
         }
         self.send_tests(key);
         if has_shrunk || is_unmarked {
