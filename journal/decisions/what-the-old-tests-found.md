@@ -65,6 +65,9 @@ The swarm's seeds were each played with 400 draws of chance, which told a fault 
 | 50000000993 | 169; 12 | Polls shared packets that were too large for the path, while relayed grants made the server seem to answer. A bundle that is ignored now starts a test by itself. **The rest is not traced** |
 | 10000103427 | 85; 0 | Before its first answer a caller has one token, and a silent peer took it every time |
 | 50000110984 | 45; 0 | A dead peer took every turn to try an unmarked hello. Each handshake now gets one after 800 ms |
+| 50000000765 | 9; 0 | Each silent peer's path was tested only at its next retry. A fault that is found now has them all tested |
+
+Fresh seeds then found two faults of the day's own work, in 7 of 6,000: the owed hello was sent marked for ever if its channel had given marks up, and a stale estimate of a queue kept a lone request's path from being tested.
 
 ## Two bugs that only seemed mended
 

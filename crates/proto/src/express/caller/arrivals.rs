@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::bundle::{BundleKey, PeerKey, Stage};
+use super::doubts::MAX_EXPLAINED;
 use super::peers::Peer;
 use super::samples::Heard;
 use super::terms::Awaited;
@@ -145,7 +146,11 @@ impl<T> Caller<T> {
                     || self.windows.controller.shared.estimate.has_queue();
                 let (gone, awaited) = (
                     working & answered,
-                    flight.awaited((lacks, answered & bundle.open), bundle.class.priority, has_queue),
+                    flight.awaited(
+                        (lacks, answered & bundle.open),
+                        bundle.class.priority,
+                        has_queue && age < MAX_EXPLAINED,
+                    ),
                 );
                 let (was_retried, was_repaired) = (flight.was_retried(), earning == Some(Earning::Repair));
                 let was_parked = flight.is_working();

@@ -146,8 +146,9 @@ impl<T> Caller<T> {
         let (is_odd, silent_for) =
             peer.handshake.as_ref().map_or_else(Default::default, |it| (it.is_odd, now - it.began));
         // Dead peers may take every turn that the doubts allow.
-        let is_owed =
-            silent_for >= MAX_EXPLAINED && peer.handshake.as_ref().is_some_and(|it| !it.has_tried_unmarked);
+        let is_owed = is_marked
+            && silent_for >= MAX_EXPLAINED
+            && peer.handshake.as_ref().is_some_and(|it| !it.has_tried_unmarked);
         let tries_other = is_owed
             || is_odd
                 && (doubts.has_lost_marks
