@@ -85,6 +85,9 @@ FRAMES = {
     "draining": frame(20),
     "relay": frame(21, b"packet"),
     "push_window": frame(22, pack(">I", 2048)),
+    "grant": frame(23, STAMP + pack(">II", 10, 70_000)),
+    "chunk": frame(24, pack(">II", 70_000, 10) + b"page"),
+    "last_chunk": frame(25, ECHO + pack(">II", 70_000, 10) + b"page"),
 }
 
 

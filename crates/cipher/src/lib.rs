@@ -89,6 +89,23 @@ impl<'a> Aegis<'a> {
     #[inline]
     pub fn seal(self, associated: &[u8], plain: &[u8], sealed: &mut [u8]) -> Tag {
         assert_eq!(plain.len(), sealed.len());
+        // SAFETY: both are of that length, and do not overlap.
+        unsafe { self.encrypt(associated, plain.as_ptr(), sealed.as_mut_ptr(), plain.len()) }
+    }
+
+    /// Encrypts `body` where it lies.
+    #[inline]
+    pub fn seal_in_place(self, associated: &[u8], body: &mut [u8]) -> Tag {
+        let (start, bytes) = (body.as_mut_ptr(), body.len());
+        // SAFETY: both are the same bytes.
+        unsafe { self.encrypt(associated, start, start, bytes) }
+    }
+
+    /// # Safety
+    ///
+    /// `plain` and `sealed` point to so many `bytes` each, which are the same or do not overlap.
+    #[inline]
+    unsafe fn encrypt(self, associated: &[u8], plain: *const u8, sealed: *mut u8, bytes: usize) -> Tag {
         let encrypt = match self.width {
             Width::Narrow => aegis128l_encrypt_detached,
             Width::Wide => aegis128x4_encrypt_detached,
@@ -97,11 +114,11 @@ impl<'a> Aegis<'a> {
         // SAFETY: each pointer is to as many bytes as the call is told or the cipher defines, and none is kept.
         unsafe {
             encrypt(
-                sealed.as_mut_ptr(),
+                sealed,
                 tag.as_mut_ptr(),
                 tag.len(),
-                plain.as_ptr(),
-                plain.len(),
+                plain,
+                bytes,
                 associated.as_ptr(),
                 associated.len(),
                 self.nonce.as_ptr(),

@@ -13,6 +13,7 @@ use crate::closable::Closable;
 use crate::crew::Crew;
 use crate::express::{self, Command, ExpressLane, Lanes, Port};
 use crate::health::Health;
+use crate::memory::MessageMemory;
 use crate::roles::Keyring;
 use crate::serve::{Accounting, HandlerPool, Routes};
 use crate::settings::Settings;
@@ -44,13 +45,13 @@ impl Lanes {
             HandlerPool::new(settings.cores, workers.clone(), settings.on_thread_start.clone())
                 .map_err(BindError::Threads)?;
         let accounting = Arc::new(Accounting::new(&settings.config, settings.handler_queue));
-        let express = ExpressLane::new(ports, &settings, keys, (routes, &accounting), clock)
+        let memory = MessageMemory::new(settings.config.memory_bytes / 2, workers.clone());
+        let express = ExpressLane::new(ports, &settings, keys, (routes, &accounting), (clock, &memory))
             .map_err(BindError::Threads)?;
         let (crew, way_back) = (Crew::new(), Arc::new(OnceLock::new()));
         let reports = Reports(way_back.clone());
-        let bulk = BulkLane::start(bulk_port, &settings, clock, crew, workers.clone(), move |batch| {
-            reports.pass_on(batch)
-        })?;
+        let bulk =
+            BulkLane::start(bulk_port, &settings, clock, crew, memory, move |batch| reports.pass_on(batch))?;
         let lanes = Arc::new(Self {
             keyring: Keyring::new(keys.clone(), settings.policy.clone(), clock),
             health: Health::default(),

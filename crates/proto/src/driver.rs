@@ -8,6 +8,8 @@ use crate::units::Time;
 
 /// The most batches that one read takes from an express partition's socket.
 pub const BATCHES_PER_READ: usize = 32;
+/// The same while pages are due, whose batches are full.
+pub const PAGE_BATCHES_PER_READ: usize = 4;
 /// While a thread runs handlers, their answers wait this long at most for others that can leave with them.
 pub const BATCH_TIME: Duration = Duration::from_micros(50);
 /// How long a waiter polls. Waking a thread costs up to 100 us in a virtual machine, and a reply needs one waking
@@ -39,6 +41,17 @@ const KEEP_FOR: Duration = Duration::from_secs(5);
 /// How many express partitions of each kind an endpoint has, if so many `threads` may want one.
 pub fn express_partitions(threads: usize) -> usize {
     threads.next_power_of_two().min(MAX_EXPRESS_PARTITIONS)
+}
+
+/// Which of `each` calling partitions takes a call that is expected to move a page, given how many calls each has `open`.
+///
+/// Pages keep to the upper half, so that no step queues behind them. A `peer`'s stay together while that is not much less even,
+/// since they then share sends.
+pub fn page_partition(each: usize, peer: usize, open: impl Fn(usize) -> usize) -> usize {
+    let upper = each / 2..each;
+    let (home, least) =
+        (upper.start + peer % upper.len(), upper.min_by_key(|&index| open(index)).unwrap_or(0));
+    if open(home) <= 2 * open(least) { home } else { least }
 }
 
 /// Which of the endpoint's own `threads` looks after a partition, among `each` that call and `each` that serve.

@@ -47,6 +47,7 @@ pub(crate) struct Flows {
     /// Set by the scheduler.
     is_crowded: AtomicBool,
     is_link_full: AtomicBool,
+    has_overflowed: AtomicBool,
     least_round_trip_ns: AtomicU64,
     /// At a server: a router gives the caller other ports than its own, and may change them.
     is_translated: bool,
@@ -97,6 +98,7 @@ impl Flows {
             least_round_trip_ns: u64::MAX.into(),
             is_crowded: false.into(),
             is_link_full: false.into(),
+            has_overflowed: false.into(),
             holds_back: false.into(),
             by_path: by_path.into(),
         }
@@ -122,6 +124,11 @@ impl Flows {
         at > Time(0) && now < at + CHUNKS_WITHIN
     }
 
+    /// Whether one has ever arrived.
+    pub fn has_had_chunks(&self) -> bool {
+        self.chunk_at.load(Relaxed) > 0
+    }
+
     /// Whether this host had more messages than cores for them, when one of this session last began or ended (rule R8).
     pub fn is_crowded(&self) -> bool {
         self.is_crowded.load(Relaxed)
@@ -138,6 +145,15 @@ impl Flows {
 
     pub fn set_link_full(&self, is_full: bool) {
         self.is_link_full.store(is_full, Relaxed);
+    }
+
+    /// Whether losses had then just cut this host's window (rule E5).
+    pub fn has_overflowed(&self) -> bool {
+        self.has_overflowed.load(Relaxed)
+    }
+
+    pub fn set_overflowed(&self, has_overflowed: bool) {
+        self.has_overflowed.store(has_overflowed, Relaxed);
     }
 
     /// Whether this server was asking its callers to hold pushes back, when one of this session last began (rule R8).

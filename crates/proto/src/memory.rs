@@ -4,6 +4,8 @@ use std::fmt;
 use std::ops::Range;
 
 use bytes::Bytes;
+use self_cell::{MutBorrow, self_cell};
+use smallvec::SmallVec;
 
 use crate::payload::Payload;
 
@@ -41,6 +43,11 @@ pub trait Buffer: Send {
 
     /// Whether somebody waits for the lanes to drop it.
     fn is_lent(&self) -> bool {
+        false
+    }
+
+    /// Whether writing to it runs none of the application's code, so that a shard may do that under its lock.
+    fn is_plain(&self) -> bool {
         false
     }
 
@@ -88,9 +95,86 @@ impl Buffer for Vec<u8> {
         vec![self]
     }
 
+    fn is_plain(&self) -> bool {
+        true
+    }
+
     fn finish(mut self: Box<Self>, length: usize) -> Bytes {
         self.truncate(length);
         Bytes::from(*self)
+    }
+}
+
+/// The same buffer as a [plain](Buffer::is_plain) one, if it gives all of its [runs](Buffer::runs) at once.
+pub fn borrow_runs(buffer: Box<dyn Buffer>) -> Box<dyn Buffer> {
+    let (capacity, is_lent) = (buffer.capacity(), buffer.is_lent());
+    let cell = RunsCell::try_new_or_recover(MutBorrow::new(buffer), |buffer| {
+        let mut end = 0;
+        let runs = buffer.borrow_mut().runs().into_iter().filter(|run| !run.is_empty());
+        let runs: Runs<'_> = runs
+            .map(|run| {
+                (
+                    {
+                        end += run.len();
+                        end - run.len()
+                    },
+                    run,
+                )
+            })
+            .collect();
+        if end >= capacity { Ok(runs) } else { Err(()) }
+    });
+    match cell {
+        Ok(cell) => Box::new(Borrowed { cell, capacity, is_lent }),
+        Err((buffer, ())) => buffer.into_inner(),
+    }
+}
+
+/// Each with its offset.
+type Runs<'a> = SmallVec<[(usize, &'a mut [u8]); 1]>;
+
+self_cell!(
+    struct RunsCell {
+        owner: MutBorrow<Box<dyn Buffer>>,
+        #[not_covariant]
+        dependent: Runs,
+    }
+);
+
+struct Borrowed {
+    cell: RunsCell,
+    capacity: usize,
+    is_lent: bool,
+}
+
+impl Buffer for Borrowed {
+    fn capacity(&self) -> usize {
+        self.capacity
+    }
+
+    fn window(&mut self, range: Range<usize>) -> &mut [u8] {
+        self.cell.with_dependent_mut(|_, runs| {
+            let at = runs.partition_point(|&(offset, _)| offset <= range.start) - 1;
+            let (offset, run) = &mut runs[at];
+            let end = run.len().min(range.end - *offset);
+            &mut run[range.start - *offset..end]
+        })
+    }
+
+    fn runs(&mut self) -> Vec<&mut [u8]> {
+        self.cell.with_dependent_mut(|_, runs| runs.iter_mut().map(|(_, run)| &mut **run).collect())
+    }
+
+    fn is_lent(&self) -> bool {
+        self.is_lent
+    }
+
+    fn is_plain(&self) -> bool {
+        true
+    }
+
+    fn finish(self: Box<Self>, length: usize) -> Bytes {
+        self.cell.into_owner().into_inner().finish(length)
     }
 }
 

@@ -111,6 +111,16 @@ impl Payload {
         })
     }
 
+    /// The same, to keep.
+    pub(crate) fn slices(&self, range: Range<usize>) -> impl Iterator<Item = Bytes> {
+        let first = match &self.kind {
+            Kind::One(_) => 0,
+            Kind::Many(many) => many.1.find(range.start).unwrap_or_default().0,
+        };
+        let runs = std::iter::zip(&self.pieces()[first..], self.runs(range));
+        runs.filter(|(_, run)| !run.is_empty()).map(|(piece, run)| piece.slice_ref(run))
+    }
+
     /// The bytes in `range`. They are `gathered` only if they lie in several pieces.
     pub(crate) fn contiguous<'a>(&'a self, range: Range<usize>, gathered: &'a mut Vec<u8>) -> &'a [u8] {
         gathered.clear();

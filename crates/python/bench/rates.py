@@ -32,7 +32,7 @@ LOADS = {
     "16 MB, 16 at a time": (16 << 20, 16),
     "256 KB, 64 at a time": (256 << 10, 64),
     "16 KB, 256 at a time": (16 << 10, 256),
-    "128 KB alone": (128 << 10, 1),
+    "256 KB alone": (256 << 10, 1),
 }
 MOST_PIECES = 8_192
 MOST_STREAMS = 16

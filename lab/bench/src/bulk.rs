@@ -1,4 +1,4 @@
-//! How fast one host pulls shards and pages from another, beside TLS and plain TCP, and how fast it pushes pages.
+//! How fast one host pulls shards and pages from another, beside TLS and plain TCP, and how fast it pushes them.
 //!
 //! A *pass* fills a gigabyte with pieces of the [store](crate::store), so neither end finds them in a cache. The clock
 //! then stops, and every byte is checked. Each pass puts other pieces in each place.
@@ -18,30 +18,29 @@ use tokio::task::JoinSet;
 
 use crate::Remote;
 use crate::cores::{self, Seat};
-use crate::store::{GET, PUT, STORE, checksum, request};
+use crate::store::{GET, PUT, STORE, checksum, push_request, request};
 use crate::subject::{Style, Subject};
 
-/// A name, each call's length, and how many are open at a time.
-const LOADS: [(&str, usize, usize); 9] = [
+/// A name, each call's length, and how many are open at a time. Each is pulled, and pushed. The far end answers a push with its checksum.
+const LOADS: [(&str, usize, usize); 13] = [
     ("one message at a time", 64 << 20, 1),
     ("16 MB, 16 at a time", 16 << 20, 16),
+    ("4 MB, 16 at a time", 4 << 20, 16),
+    ("1 MB, 32 at a time", 1 << 20, 32),
     ("256 KB, 64 at a time", 256 << 10, 64),
     ("64 KB, 256 at a time", 64 << 10, 256),
     ("16 KB, 256 at a time", 16 << 10, 256),
-    ("512 KB alone", 512 << 10, 1),
-    ("128 KB alone", 128 << 10, 1),
+    ("8 KB, 256 at a time", 8 << 10, 256),
+    ("1 MB alone", 1 << 20, 1),
+    ("256 KB alone", 256 << 10, 1),
+    ("64 KB alone", 64 << 10, 1),
     ("16 KB alone", 16 << 10, 1),
     ("8 KB alone", 8 << 10, 1),
 ];
-/// The same for pushes. The far end answers with a checksum of each.
-const PUSHES: [(&str, usize, usize); 4] = [
-    ("256 KB, 64 at a time", 256 << 10, 64),
-    ("64 KB, 256 at a time", 64 << 10, 256),
-    ("16 KB, 256 at a time", 16 << 10, 256),
-    ("64 KB alone", 64 << 10, 1),
-];
 /// A pass of small calls ends sooner: after so many for each that is open at a time.
 const MOST_ROUNDS: usize = 2_048;
+/// A push of up to this length takes one write.
+const FIRST_WRITE_BYTES: usize = 16 << 10;
 /// As many as an endpoint has bulk threads at most.
 const MOST_CONNECTIONS: usize = 8;
 
@@ -52,27 +51,21 @@ type Wanted = Arc<Mutex<Vec<Piece>>>;
 
 pub fn run(remote: &Remote, span: Duration, print: &mut dyn FnMut(String)) -> anyhow::Result<()> {
     LazyLock::force(&STORE);
-    for (name, bytes, depth) in LOADS {
-        let mut load = Load::new(remote, span, Direction::Pull, bytes, depth);
-        // TCP goes first, since it has no deadline to miss while the far end makes its store.
-        let (tcp, tls, ours) = (load.by_tcp(false)?, load.by_tcp(true)?, load.by_calls()?);
-        print(format!(
-            "bulk rate,  {name:<22} {:6.1} Gbit/s {:7.1} us a call  {:4.2}x TLS  {:4.2}x TCP  CPU-s/GB {:.2} there, {:.2} here",
-            ours.gbps,
-            bytes as f64 * 8e-3 / ours.gbps,
-            ours.gbps / tls.gbps,
-            ours.gbps / tcp.gbps,
-            ours.cpu_a_gb[0],
-            ours.cpu_a_gb[1],
-        ));
-    }
-    for (name, bytes, depth) in PUSHES {
-        let Figures { gbps, cpu_a_gb: [there, here] } =
-            Load::new(remote, span, Direction::Push, bytes, depth).by_calls()?;
-        let micros = bytes as f64 * 8e-3 / gbps;
-        print(format!(
-            "bulk push,  {name:<22} {gbps:6.1} Gbit/s {micros:7.1} us a call  CPU-s/GB {there:.2} there, {here:.2} here"
-        ));
+    for (direction, label) in [(Direction::Pull, "rate"), (Direction::Push, "push")] {
+        for (name, bytes, depth) in LOADS {
+            let mut load = Load::new(remote, span, direction, bytes, depth);
+            // TCP goes first, since it has no deadline to miss while the far end makes its store.
+            let (tcp, tls, ours) = (load.by_tcp(false)?, load.by_tcp(true)?, load.by_calls()?);
+            print(format!(
+                "bulk {label},  {name:<22} {:6.1} Gbit/s {:7.1} us a call  {:4.2}x TLS  {:4.2}x TCP  CPU-s/GB {:.2} there, {:.2} here",
+                ours.gbps,
+                bytes as f64 * 8e-3 / ours.gbps,
+                ours.gbps / tls.gbps,
+                ours.gbps / tcp.gbps,
+                ours.cpu_a_gb[0],
+                ours.cpu_a_gb[1],
+            ));
+        }
     }
     Ok(())
 }
@@ -128,12 +121,13 @@ impl<'a> Load<'a> {
             (self.remote.show(Subject::Store { connections, has_tls })?, self.depth / connections);
         let pipes = (0..connections).map(|_| pipe::connect(server, has_tls));
         let mut pipes = pipes.collect::<anyhow::Result<Vec<_>>>()?;
+        let run = if self.direction == Direction::Pull { pull } else { push };
         self.measure(|wanted| {
             thread::scope(|scope| {
                 let threads = Vec::from_iter(pipes.iter_mut().enumerate().map(|(index, pipe)| {
                     scope.spawn(move || {
                         Seat::Own(index).take();
-                        pull(&mut **pipe, depth, wanted)
+                        run(&mut **pipe, depth, wanted)
                     })
                 }));
                 threads.into_iter().map(|thread| thread.join().expect("a puller does not panic")).collect()
@@ -211,6 +205,24 @@ fn pull(pipe: &mut dyn Pipe, depth: usize, wanted: &Wanted) -> anyhow::Result<Ve
         }
         let Some((_, buffer)) = pieces.get_mut(got) else { break };
         pipe.read_exact(buffer)?;
+    }
+    Ok(pieces)
+}
+
+/// Keeps up to `depth` pushes open. Their answers are so short that the far end never waits to write one.
+fn push(pipe: &mut dyn Pipe, depth: usize, wanted: &Wanted) -> anyhow::Result<Vec<Piece>> {
+    let mut pieces = Vec::<Piece>::new();
+    for got in 0.. {
+        for (range, _) in (pieces.len()..got + depth).map_while(|_| next(wanted)) {
+            // The request shares a record and a packet with the first bytes.
+            let (first, rest) = STORE[range.clone()].split_at(range.len().min(FIRST_WRITE_BYTES));
+            pipe.write_all(&[&push_request(range.len()), first].concat())?;
+            pipe.write_all(rest)?;
+            pieces.push((range, vec![0; 8]));
+        }
+        let Some((_, sum)) = pieces.get_mut(got) else { break };
+        pipe.flush()?;
+        pipe.read_exact(sum)?;
     }
     Ok(pieces)
 }

@@ -26,6 +26,11 @@ pub fn request(range: Range<usize>) -> Request {
     ((range.start as u64) << 32 | range.end as u64).to_be_bytes()
 }
 
+/// Over TCP, says that so many bytes follow for a [`checksum`].
+pub fn push_request(bytes: usize) -> Request {
+    (u64::from(u32::MAX) << 32 | bytes as u64).to_be_bytes()
+}
+
 fn answer(request: &[u8]) -> &'static [u8] {
     let word = request.try_into().map_or(0, u64::from_be_bytes);
     STORE.get((word >> 32) as usize..word as u32 as usize).unwrap_or_default()
@@ -62,9 +67,17 @@ pub fn listen(address: SocketAddr, connections: usize, has_tls: bool) -> anyhow:
 
 fn serve(stream: TcpStream, has_tls: bool) -> anyhow::Result<()> {
     let (mut pipe, mut request) = (pipe::accept(stream, has_tls)?, Request::default());
+    let mut pushed = Vec::new();
     loop {
         pipe.read_exact(&mut request)?;
-        pipe.write_all(answer(&request))?;
+        let bytes = u64::from_be_bytes(request) as u32 as usize;
+        if request == push_request(bytes) {
+            pushed.resize(bytes, 0);
+            pipe.read_exact(&mut pushed)?;
+            pipe.write_all(&checksum(&pushed))?;
+        } else {
+            pipe.write_all(answer(&request))?;
+        }
         pipe.flush()?;
     }
 }

@@ -40,11 +40,10 @@ use crate::clock::Clock;
 use crate::closable::Closable;
 use crate::crew::Crew;
 use crate::latest::Latest;
-use crate::memory::BulkMemory;
+use crate::memory::MessageMemory;
 use crate::settings::Settings;
 use crate::source_ports::{MAX_OUTLETS, SourcePorts};
 use crate::tcp::Inlet;
-use crate::workers::Workers;
 use crate::{BindError, Role, Stats};
 
 /// What arrives while a thread waits for a core has to fit in its sockets. So where their buffers are small, there are
@@ -73,7 +72,7 @@ pub(crate) struct BulkLane {
 struct Shared {
     settings: Settings,
     clock: Clock,
-    memory: BulkMemory,
+    memory: MessageMemory,
     shards: Vec<Shard>,
     /// The socket by which grants leave. The threads own it.
     control: Weak<Socket>,
@@ -155,7 +154,7 @@ impl BulkLane {
         settings: &Settings,
         clock: Clock,
         crew: Crew,
-        workers: Workers,
+        memory: MessageMemory,
         report: impl Fn(Vec<ToExpress>) + Send + Sync + 'static,
     ) -> Result<Self, BindError> {
         /// If one thread fails, all stop.
@@ -187,7 +186,7 @@ impl BulkLane {
         let shared = Arc::new(Shared {
             settings: settings.clone(),
             clock,
-            memory: BulkMemory::new(config.memory_bytes / 2, workers),
+            memory,
             shards: sockets
                 .iter()
                 .zip(&data_sockets)
@@ -346,7 +345,7 @@ impl BulkLane {
 
 /// The credit that a socket can take. Linux doubles its buffer for overhead, of which batches have little. But it frees
 /// what has been read only a quarter of that at a time, and an eighth is left for headers and fairness chunks.
-fn capacity_bytes(socket: &Socket) -> usize {
+pub(crate) fn capacity_bytes(socket: &Socket) -> usize {
     2 * socket.receive_buffer_bytes() * 5 / 8
 }
 

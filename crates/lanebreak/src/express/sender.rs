@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use crossbeam_queue::SegQueue;
 use lanebreak_proto::driver::SHARE_ABOVE;
-use lanebreak_proto::{Time, Transmit};
+use lanebreak_proto::{Priority, Time, Transmit};
 use lanebreak_udp::{Ecn, Envelope, Socket};
 
 use super::port::Port;
@@ -46,8 +46,9 @@ impl Sender {
             return sends.for_each(drop);
         };
         let (express, is_wildcard, mut count) = (&lanes.express, port.address.ip().is_unspecified(), 0);
+        let mut has_pages = false;
         for (transmit, bytes) in sends {
-            count += 1;
+            (count, has_pages) = (count + 1, transmit.priority == Priority::SCHEDULED);
             lanes.bulk.count_express_sent(&transmit);
             if lanes.settings.carrier.send(&transmit, bytes.as_ref(), Some(&port.inlet)) {
                 continue;
@@ -77,7 +78,10 @@ impl Sender {
                 self.failed_sends.fetch_add(1, Relaxed);
             }
         }
-        self.on_sent(lanes.clock, began, count);
+        // Those say nothing of what a step's sends take.
+        if !has_pages {
+            self.on_sent(lanes.clock, began, count);
+        }
     }
 
     fn on_sent(&self, clock: Clock, began: Time, count: u32) {

@@ -38,6 +38,7 @@ pub(crate) fn read_on(partition: &Partition, runtime: &Handle) -> bool {
     if !is_ours
         && !partition.serves()
         && registration.exists()
+        && partition.index() < lanes.express.callers_in_use()
         && runtime.runtime_flavor() == RuntimeFlavor::CurrentThread
     {
         lanes.move_caller(runtime);

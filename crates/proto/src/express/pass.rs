@@ -96,6 +96,12 @@ impl Sends {
         true
     }
 
+    /// Whether any of them carries pages. Those are last, since they have the lowest priority.
+    #[inline]
+    pub fn has_pages(&self) -> bool {
+        self.transmits.last().is_some_and(|(last, _)| last.priority == crate::Priority::SCHEDULED)
+    }
+
     /// Takes them out, in the order in which to send them.
     pub fn drain(&mut self) -> impl ExactSizeIterator<Item = (Transmit, &[u8])> {
         self.transmits.drain(..).map(|(transmit, start)| (transmit, &self.bytes[start..][..transmit.bytes]))

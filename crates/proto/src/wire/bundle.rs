@@ -28,6 +28,9 @@ const CLOSED: u8 = 19;
 const DRAINING: u8 = 20;
 const RELAY: u8 = 21;
 const PUSH_WINDOW: u8 = 22;
+const GRANT: u8 = 23;
+const CHUNK: u8 = 24;
+const LAST_CHUNK: u8 = 25;
 
 const IS_COPY: u8 = 1;
 const IS_IDEMPOTENT: u8 = 2;
@@ -165,6 +168,17 @@ pub(crate) enum Says {
     Relay,
     /// Server: have no more than so many long requests announced to me in this channel (rule R8).
     PushWindow(usize),
+    /// Caller: send these bytes of each of these calls' pages.
+    Grant { stamp: Stamp, from: usize, to: usize },
+    /// Server: here is a chunk of this call's page. The last of those that a grant has asked for echoes it.
+    Chunk(Place, Option<Echo>),
+}
+
+/// Places a chunk within its page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Place {
+    pub length: usize,
+    pub offset: usize,
 }
 
 /// What may differ from one sending of a bundle's requests to the next.
@@ -294,6 +308,15 @@ impl Frame {
             Says::Fetch(stamp, gap) => (FETCH, put_both(fields, &stamp, &gap)),
 
             Says::PushWindow(pushes) => (PUSH_WINDOW, put(fields, &U32::new(pushes as u32))),
+            Says::Grant { stamp, from, to } => (GRANT, put_both(fields, &stamp, &offsets([from, to]))),
+            Says::Chunk(Place { length, offset }, echo) => {
+                let place = offsets([length, offset]);
+                match echo.filter(|_| size_of::<RawEcho>() + size_of_val(&place) + data.len() <= fields.len())
+                {
+                    Some(echo) => (LAST_CHUNK, put_both(fields, &RawEcho::from(echo), &place)),
+                    None => (CHUNK, put(fields, &place)),
+                }
+            }
             Says::Closed => (CLOSED, 0),
             Says::Draining => (DRAINING, 0),
             Says::Relay => (RELAY, put(fields, std::mem::take(data))),
@@ -309,6 +332,12 @@ impl Frame {
             let (taken, rest) = data.split_at(data.len().min(out.len() - end));
             end += put(&mut out[end..], taken);
             (*data, piece.offset) = (rest, piece.offset + taken.len());
+        } else if let Says::Chunk(place, echo) = &mut self.says {
+            // A byte is left for the echo to go with.
+            let kept = usize::from(kind == CHUNK && echo.is_some());
+            let (taken, rest) = data.split_at((data.len() - kept).min(out.len() - end));
+            end += put(&mut out[end..], taken);
+            (*data, place.offset) = (rest, place.offset + taken.len());
         }
         let size = ((end - std::mem::offset_of!(RawStart, first)) as u16).into();
         put(out, &RawStart { kind, size, first: self.first.0.into(), mask: self.mask.0.into() });
@@ -321,7 +350,7 @@ impl Frame {
         while let Some(kind) = body.split_off_first().copied().filter(|&kind| kind != PADDING) {
             let size: U16 = take(body)?;
             let mut fields = body.split_off(..size.get().into()).ok_or(Dropped::Malformed)?;
-            if matches!(kind, REQUESTS..=FETCH | ANSWERS | STATUS | CLOSED..=PUSH_WINDOW) {
+            if matches!(kind, REQUESTS..=FETCH | ANSWERS | STATUS | CLOSED..=LAST_CHUNK) {
                 return Ok(Some((Self::parse(kind, &mut fields)?, fields)));
             }
         }
@@ -354,6 +383,15 @@ impl Frame {
 
             ANSWERS => Says::Answers(take::<RawEcho>(fields)?.into(), take_piece(fields)?),
             PUSH_WINDOW => Says::PushWindow(take::<U32>(fields)?.get() as usize),
+            GRANT => {
+                let (stamp, [from, to]) = (take(fields)?, take_offsets(fields)?);
+                Says::Grant { stamp, from, to: to.max(from) }
+            }
+            CHUNK => Says::Chunk(take_place(fields)?, None),
+            LAST_CHUNK => {
+                let echo = take::<RawEcho>(fields)?.into();
+                Says::Chunk(take_place(fields)?, Some(echo))
+            }
             CLOSED => Says::Closed,
             DRAINING => Says::Draining,
             RELAY => Says::Relay,
@@ -387,6 +425,19 @@ fn put_both(
 ) -> usize {
     let length = put(out, one);
     length + put(&mut out[length..], other)
+}
+
+fn offsets(both: [usize; 2]) -> [U32; 2] {
+    both.map(|it| U32::new(it as u32))
+}
+
+fn take_offsets(fields: &mut &[u8]) -> Result<[usize; 2], Dropped> {
+    Ok(take::<[U32; 2]>(fields)?.map(|it| it.get() as usize))
+}
+
+fn take_place(fields: &mut &[u8]) -> Result<Place, Dropped> {
+    let [length, offset] = take_offsets(fields)?;
+    if offset + fields.len() <= length { Ok(Place { length, offset }) } else { Err(Dropped::Malformed) }
 }
 
 fn take_piece(fields: &mut &[u8]) -> Result<Piece, Dropped> {

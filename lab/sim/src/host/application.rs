@@ -78,15 +78,9 @@ impl Application {
         self.ends.pop_front()
     }
 
-    /// Starts a step that has been due since `due_ns`.
-    pub fn issue(
-        &mut self,
-        rows: Vec<usize>,
-        due_ns: u64,
-        (partition, protocol): (usize, &mut Express<Token>),
-        context: &mut Context,
-    ) {
-        let Context { script, clock, now, running_since_ns, .. } = *context;
+    /// The calls of a step that has been due since `due_ns`.
+    pub fn calls(rows: Vec<usize>, due_ns: u64, context: &mut Context) -> Vec<(NewCall, Token)> {
+        let Context { script, clock, running_since_ns, .. } = *context;
         let issued_ns = due_ns.max(running_since_ns);
         let calls = rows.into_iter().map(|row| {
             let call = NewCall {
@@ -117,7 +111,19 @@ impl Application {
             }
             (call, Some(row))
         });
-        protocol.step(now, calls, |row, call| {
+        calls.collect()
+    }
+
+    /// Starts those calls.
+    pub fn issue(
+        &mut self,
+        calls: Vec<(NewCall, Token)>,
+        due_ns: u64,
+        (partition, protocol): (usize, &mut Express<Token>),
+        context: &Context,
+    ) {
+        let (script, issued_ns) = (context.script, due_ns.max(context.running_since_ns));
+        protocol.step(context.now, calls, |row, call| {
             if let Some(Quirk::CancelledAfter { ns }) = row.and_then(|row| script.quirk(row)) {
                 self.add(issued_ns + ns, Task::Cancel { partition, call });
             }

@@ -12,11 +12,13 @@
 
 use std::time::Duration;
 
-use lanebreak_proto::driver::{BATCH_TIME, BATCHES_PER_READ, POLL_FOR, shares_sends, thread_of};
-use lanebreak_proto::{Answer, Read, RequestId};
+use lanebreak_proto::driver::{
+    BATCH_TIME, BATCHES_PER_READ, PAGE_BATCHES_PER_READ, POLL_FOR, shares_sends, thread_of,
+};
+use lanebreak_proto::{Answer, Paging, Priority, Read, RequestId};
 
 use super::Context;
-use super::application::{self, Task};
+use super::application::{self, Application, Task};
 use super::costs::TASK_NS;
 use super::partition::{ExpressLane, Output, Partition, TICK};
 use super::socket::Arrival;
@@ -197,7 +199,12 @@ impl ExpressThread {
     /// Reads the partition's socket, unless it has brought a hello from another. Returns when that is over.
     fn read(&mut self, partition: &mut Partition, context: &mut Context) -> u64 {
         self.next = Next::Pass(if self.arrivals.is_empty() {
-            self.arrivals.extend(partition.socket.read(BATCHES_PER_READ));
+            let has_pages = partition.protocol.paging() != Paging::Idle;
+            self.arrivals.extend(partition.socket.read(if has_pages {
+                PAGE_BATCHES_PER_READ
+            } else {
+                BATCHES_PER_READ
+            }));
             if partition.socket.is_empty() { Read::Emptied(context.now) } else { Read::Filled(context.now) }
         } else {
             Read::Skipped
@@ -215,10 +222,13 @@ impl ExpressThread {
                 lane.partitions[self.partition].protocol.connect(now, address_of(peer), None);
             }
             Task::Issue(rows) => {
-                (self.partition, self.awaits) = (lane.choose_caller(now, rows.len()), true);
-                work_ns *= rows.len() as u64;
+                let calls = Application::calls(rows, due_ns, context);
+                let for_page = if let [(call, _)] = &calls[..] { lane.choose_for_page(call) } else { None };
+                (self.partition, self.awaits) =
+                    (for_page.unwrap_or_else(|| lane.choose_caller(now, calls.len())), true);
+                work_ns *= calls.len() as u64;
                 let protocol = &mut lane.partitions[self.partition].protocol;
-                lane.application.issue(rows, due_ns, (self.partition, protocol), context);
+                lane.application.issue(calls, due_ns, (self.partition, protocol), context);
             }
             Task::Cancel { partition, call } => {
                 self.partition = partition;
@@ -261,11 +271,13 @@ impl ExpressThread {
         }
         let all_ns: u64 = sends.iter().map(|batch| send_ns(batch, context)).sum();
         let per_send = Duration::from_nanos(all_ns / sends.len().max(1) as u64);
-        if context.has_other_cores() && shares_sends(sends.len(), per_send, !context.is_plain()) {
+        let has_pages = sends.back().is_some_and(|last| last.transmit.priority == Priority::SCHEDULED);
+        if !has_pages && context.has_other_cores() && shares_sends(sends.len(), per_send, !context.is_plain())
+        {
             lane.partitions[self.partition].shared.append(sends);
             self.helps = usize::MAX;
         }
-        0
+        lane.pool.take_faults_ns()
     }
 
     /// Resumes waiters and polls handlers, whose answers then leave together. With none left, it leaves the partition.

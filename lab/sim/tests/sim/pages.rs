@@ -89,8 +89,8 @@ fn flood_at_a_busy_caller(gbps: f64, short_bytes: u32) -> (Workload, History) {
     (workload, history)
 }
 
-/// About a third more than that host carries.
-const FLOOD_GBPS: f64 = 4.4;
+/// About a quarter more than that host carries.
+const FLOOD_GBPS: f64 = 6.2;
 static FLOOD: LazyLock<(Workload, History)> = LazyLock::new(|| flood_at_a_busy_caller(FLOOD_GBPS, 1_000));
 
 /// Rule R8. The short calls go to one of the stores.
@@ -105,15 +105,39 @@ fn a_caller_that_is_behind_a_flood_of_pages_fails_none_and_holds_no_short_call_b
     assert!(short_ms < 200, "a short call took {short_ms} ms");
 }
 
+/// Section E. The bulk lane alone carries three quarters of this.
+#[test]
+fn a_busy_caller_keeps_up_with_a_flood_that_travels_as_pages() {
+    let (workload, history) = flood_at_a_busy_caller(4.4, 1_000);
+    let slowest_ms = [false, true].map(|short| times_ns(&workload, &history, short).last().unwrap() / MS);
+    assert!(errors_and_stall_ms(&history).0 == 0 && slowest_ms[0].max(slowest_ms[1]) < 100, "{slowest_ms:?}");
+    assert!(history.counters.details["pages_received"] > 70_000);
+}
+
+fn assert_sheds_unsent_and_finishes_as_many(overloaded: &History, before: &History) {
+    let count = |history: &History, outcome| history.calls.iter().filter(|it| it.outcome == outcome).count();
+    let [finished, shed] = [Outcome::Ok, Outcome::NotExecuted].map(|outcome| count(overloaded, outcome));
+    let wasted = overloaded.calls.len() - finished - shed;
+    let told = format!("{finished} finished, {shed} were shed, and {wasted} failed otherwise");
+    assert!(finished >= count(before, Outcome::Ok) && 20 * wasted < shed, "{told}");
+}
+
 /// Rule R8.
 #[test]
 fn a_caller_that_cannot_carry_its_pages_sheds_them_unsent_and_finishes_as_many_as_before() {
-    let count = |history: &History, outcome| history.calls.iter().filter(|it| it.outcome == outcome).count();
-    let (_, history) = flood_at_a_busy_caller(2.0 * FLOOD_GBPS, 1_000);
-    let [finished, shed] = [Outcome::Ok, Outcome::NotExecuted].map(|outcome| count(&history, outcome));
-    let wasted = history.calls.len() - finished - shed;
-    let told = format!("{finished} finished, {shed} were shed, and {wasted} failed otherwise");
-    assert!(finished >= count(&FLOOD.1, Outcome::Ok) && 20 * wasted < shed, "{told}");
+    assert_sheds_unsent_and_finishes_as_many(&flood_at_a_busy_caller(2.0 * FLOOD_GBPS, 1_000).1, &FLOOD.1);
+}
+
+/// Rule R8. The path is too long for pages.
+#[test]
+fn a_caller_holds_pulls_back_from_the_bulk_lane_too() {
+    let [before, overloaded] = [4.4, 8.8].map(|gbps| {
+        let mut workload = flood_at_a_busy_host(gbps, 1_000);
+        workload.topology.delay_ns = Some(300 * US);
+        run(&workload, Options { hosts: Hosts::Plain, ..Options::default() })
+    });
+    assert_eq!((errors_and_stall_ms(&before).0, overloaded.counters.details["pages_received"]), (0, 0));
+    assert_sheds_unsent_and_finishes_as_many(&overloaded, &before);
 }
 
 #[test]

@@ -40,6 +40,9 @@ const HURRIED_LOSS: f64 = 0.15;
 const LEAST_GBPS: f64 = 0.1;
 /// For this long after losses have cut the endpoint's window, a spell with no message restarts the pacer.
 const OVERFLOW_MEMORY: Duration = Duration::from_secs(60);
+/// An overflow that has cost over so many chunks keeps pages off the link, if a message ends this soon after it (rule E5).
+const OVERFLOW_CHUNKS: usize = 16;
+const OVERFLOW_IS_RECENT: Duration = Duration::from_secs(1);
 
 /// A sender's express address, and a partition.
 pub(super) type FlowKey = (SocketAddr, usize);
@@ -56,6 +59,8 @@ pub(super) struct Controller {
     /// When chunks were last read, and when losses last cut the endpoint's window.
     read_at: Time,
     overflowed_at: Option<Time>,
+    /// When a chunk was last lost, and how many were in that spell and have not turned up.
+    lost: (Time, usize),
 }
 
 /// What the controller has learned of the network and of this host.
@@ -98,6 +103,7 @@ impl Controller {
             socket_bytes: [usize::MAX; 2],
             fixed_cap_bytes: config.tuning.fixed_cap_bytes,
             read_at: Time(0),
+            lost: (Time(0), 0),
             overflowed_at: None,
         }
     }
@@ -179,6 +185,12 @@ impl Controller {
             lateness: pacer.lateness,
             loss: self.window.loss(),
         }
+    }
+
+    /// Whether losses cut the endpoint's window just before the latest chunk, and were no mere reordering.
+    pub fn has_just_overflowed(&self) -> bool {
+        self.overflowed_at.is_some_and(|at| self.read_at < at + OVERFLOW_IS_RECENT)
+            && self.lost.1 > OVERFLOW_CHUNKS
     }
 
     pub fn on_flow_ended(&mut self, flow: FlowKey) {
@@ -269,12 +281,15 @@ impl Controller {
 
     /// Takes so many `chunks` of a flow that had been taken for lost.
     pub fn on_late(&mut self, flow: FlowKey, chunks: usize) {
+        self.lost.1 = self.lost.1.saturating_sub(chunks);
         self.window.on_late(chunks);
         self.windows.entry(flow).and_modify(|window| window.on_late(chunks));
     }
 
     /// Takes lost chunks, which so many lost `packets` may explain. Without a queue only those count.
     pub fn on_loss(&mut self, now: Time, mut fate: Fate, packets: usize) {
+        let before = if now < self.lost.0 + FAIRNESS_AFTER { self.lost.1 } else { 0 };
+        self.lost = (now, before + fate.granted.chunks);
         if fate.queued <= self.pacer.noise() {
             fate.granted.chunks = packets;
         }

@@ -70,6 +70,9 @@ impl<T> Caller<T> {
     ) -> Result<(), Dropped> {
         let echo = match says {
             Says::Answers(echo, _) | Says::Status { echo, .. } => echo,
+            Says::Chunk(place, echo) => {
+                return self.take_chunk((now, arrived_at), (peer, path), (first, mask), (place, echo, data));
+            }
             Says::PushWindow(pushes) => {
                 self.peers.all[peer]
                     .link
@@ -103,9 +106,7 @@ impl<T> Caller<T> {
         };
         let bundle = &mut self.bundles[key];
         let Stage::Sent(flight) = &mut bundle.stage else { return Ok(()) };
-        link.session.clock.on_reading((now, arrived_at), echo.clock);
-        // The server still had the session when it let go of this frame.
-        link.session.trust.prove((asked_at + echo.held).min(arrived_at));
+        link.session.take_echo(now, (asked_at, arrived_at), &echo);
         if (mask & bundle.open).is_empty() {
             return Ok(());
         }
@@ -137,7 +138,7 @@ impl<T> Caller<T> {
                 self.sample_gates(now, key, heard, mask);
                 self.sample_windows(now, key, mask.len(), true);
                 match head {
-                    Some(head) => self.take_head(now, key, mask, head),
+                    Some(head) => self.take_head((now, echo.served), key, mask, head),
                     None => self.take_answers(now, key, (mask, &block), address),
                 }
             }
@@ -154,8 +155,16 @@ impl<T> Caller<T> {
                 );
                 let (was_retried, was_repaired) = (flight.was_retried(), earning == Some(Earning::Repair));
                 let was_parked = flight.is_working();
+                let (lacking, is_owed) = match bundle.class.pull {
+                    Some(_) => self.repair_pages(now, key, asked_at, answered - gone),
+                    None => (answered - gone, false),
+                };
                 let finds_loss = self.with_flight(now, key, |flight, sender| {
-                    flight.on_status(asked_at, (lacks, answered - gone), sender)
+                    let finds_loss = flight.on_status(asked_at, (lacks, lacking), sender);
+                    if is_owed && !finds_loss {
+                        flight.on_page(now, true);
+                    }
+                    finds_loss
                 });
                 let earning = match finds_loss {
                     Some(true) => Some(Earning::LossFound),
@@ -183,7 +192,13 @@ impl<T> Caller<T> {
     /// Tells the timeout, the retry budget and the choice of path what an answer by `path` has shown. It has no `earning` if the
     /// bundle's first try was only late.
     #[inline]
-    fn learn(&mut self, now: Time, key: BundleKey, (heard, path): (Heard, Path), earning: Option<Earning>) {
+    pub(super) fn learn(
+        &mut self,
+        now: Time,
+        key: BundleKey,
+        (heard, path): (Heard, Path),
+        earning: Option<Earning>,
+    ) {
         let (Heard { echo, waited, left_at }, bundle) = (heard, &mut self.bundles[key]);
         let (Stage::Sent(flight), Some(link)) = (&mut bundle.stage, &mut self.peers.all[bundle.peer].link)
         else {

@@ -17,6 +17,7 @@ use super::samples::Share;
 use super::spare_blocks::SpareBlocks;
 use crate::counters::Counters;
 use crate::express::block::put_request;
+use crate::express::page::SEND_BYTES;
 use crate::express::{CallHandle, NewCall, Timing};
 use crate::failure::{Doubt, Failure};
 use crate::units::{Method, Priority, Time};
@@ -117,7 +118,9 @@ impl Bundle {
             && self.class.held_ms == class.held_ms
             && self.class.errand == class.errand
             && match (self.class.pull, class.pull) {
-                (Some(ours), Some(theirs)) => ours.is_like(theirs),
+                (Some(ours), Some(theirs)) => {
+                    ours.is_like(theirs) && (self.places.len() + 1) * theirs.bytes as usize <= SEND_BYTES
+                }
                 (ours, theirs) => ours.is_none() && theirs.is_none(),
             }
             && (spread.is_zero() || spread * SPREAD_PARTS <= self.class.timeout.min(class.timeout))
@@ -137,6 +140,9 @@ impl Bundle {
         self.class.deadline = self.class.deadline.min(class.deadline);
         self.class.timeout = self.class.timeout.min(class.timeout);
         self.last_deadline = self.last_deadline.max(class.deadline);
+        if let (Some(ours), Some(theirs)) = (&mut self.class.pull, class.pull) {
+            ours.bytes = ours.bytes.max(theirs.bytes);
+        }
         self.open |= Mask::of(self.places.len());
         self.places.push(handle);
         if let Some(buffer) = call.into.take() {

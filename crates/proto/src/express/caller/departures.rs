@@ -7,6 +7,7 @@ use super::congestion::Slots;
 use super::flight::Flight;
 use super::link::Link;
 use super::monitor::TICK;
+use super::pages::grant;
 use super::sleepers::sleeps_at;
 use crate::failure::{Failure, Refusal};
 use crate::units::{Seq, Time};
@@ -128,6 +129,10 @@ impl<T> Caller<T> {
         bundle.timing.left_at.get_or_insert(now);
         bundle.stage =
             Stage::Sent(Flight::start(first, block, &mut sender(now, bundle, link, &mut self.outbox)));
+        if let Some((credit, _)) = bundle.long.as_ref().and_then(|long| long.claim.credit()) {
+            let about = (link.channel.id, first, bundle.open);
+            grant(now, about, (bundle.class.priority, 0..credit), &mut self.outbox);
+        }
         self.free_if_ended(key, false);
     }
 

@@ -18,9 +18,11 @@ use super::network::Findings;
 use super::server_clock::ServerClock;
 use crate::crypto::{Credential, RoleId, Secret, expand};
 use crate::express::Incarnation;
+use crate::express::page::Intake;
 use crate::own_addresses::OwnAddresses;
 use crate::units::{SessionId, Time};
 use crate::wire::Parameters;
+use crate::wire::bundle::Echo;
 
 /// After this much silence a session is checked before a call is trusted to it (rule S5).
 const TRUSTED_FOR: Duration = Duration::from_millis(750);
@@ -42,7 +44,8 @@ pub struct Directory {
     pub(super) own_addresses: Arc<OwnAddresses>,
     /// Which peers are silent.
     pub monitor: Arc<Monitor>,
-    pub(super) expectations: Expectations,
+    pub(crate) expectations: Expectations,
+    pub(crate) intake: Arc<Intake>,
     entries: Mutex<BTreeMap<Callee, Entry>>,
 }
 
@@ -112,6 +115,14 @@ impl Session {
         Recipient { incarnation: self.incarnation, began_by: self.clock.began_by().min(had_address_by) }
     }
 
+    /// Takes the `echo` of a frame that left at `asked_at`.
+    #[inline]
+    pub(super) fn take_echo(&self, now: Time, (asked_at, arrived_at): (Time, Time), echo: &Echo) {
+        self.clock.on_reading((now, arrived_at), echo.clock);
+        // The server still had the session when it let go of the echo.
+        self.trust.prove((asked_at + echo.held).min(arrived_at));
+    }
+
     /// Returns whether the channel was unused.
     pub fn take_channel(&self, index: u8) -> bool {
         self.opened.fetch_or(1 << index, Relaxed) & 1 << index == 0
@@ -125,12 +136,13 @@ impl Session {
 impl Directory {
     /// `seed` must be random and secret.
     pub fn new(seed: [u8; 32]) -> Arc<Self> {
-        let (own_addresses, monitor, expectations, entries) = Default::default();
+        let (own_addresses, monitor, expectations, intake, entries) = Default::default();
         Arc::new(Self {
             identity: expand(&seed, &[b"identity"]),
             own_addresses,
             monitor,
             expectations,
+            intake,
             entries,
         })
     }

@@ -63,7 +63,7 @@ impl Expectations {
             None if is_behind || entry.mixed_until.load(Relaxed) == 0 => bytes as usize,
             None => 0,
         };
-        (bytes > short_bytes && call.held_ms == 0).then(|| Expected { fingerprint, bytes: bytes as u32 })
+        (bytes > short_bytes && call.held_ms == 0).then_some(Expected { fingerprint, bytes: bytes as u32 })
     }
 
     /// Takes a response of so many `bytes`.

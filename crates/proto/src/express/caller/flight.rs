@@ -64,7 +64,7 @@ enum Progress {
     Retried,
     /// The server has its open calls, so silence does not suggest a loss.
     Working,
-    /// The bulk lane has just sent the last of its request, so the answer is due.
+    /// The bulk lane has just sent the last of its request, or bytes of a page have been asked for. So an answer is due.
     Expected,
 }
 
@@ -176,6 +176,13 @@ impl Flight {
     pub fn on_request_sent(&mut self, now: Time) {
         (self.active_at, self.unanswered, self.progress, self.is_overdue) =
             (now, 0, Progress::Expected, false);
+    }
+
+    /// Takes a chunk of a page or a grant for one, after which more bytes may be owed.
+    #[inline]
+    pub fn on_page(&mut self, now: Time, is_owed: bool) {
+        (self.active_at, self.unanswered, self.is_overdue) = (now, 0, false);
+        self.progress = if is_owed { Progress::Expected } else { Progress::Working };
     }
 
     /// Whether a block for these `calls` only repeats the head of a response that is being fetched. That answers a poll.

@@ -12,6 +12,7 @@ use super::bundle::BundleKey;
 use super::directory::{Directory, Session};
 use super::pace::Pace;
 use super::prober::Prober;
+use super::pulls::Record;
 use super::retries::Overdue;
 use super::terms::Checks;
 
@@ -38,6 +39,7 @@ pub struct Link {
     pub heard_at: Time,
     /// When a bundle was last polled whose responses were all in the bulk lane.
     pub polled_at: Time,
+    pub pulls: Record,
     pub pace: Pace,
     pub overdue: Option<Box<Overdue>>,
     /// How long the server last said that a call had waited there.
@@ -115,6 +117,7 @@ impl Link {
             session,
             heard_at: now,
             polled_at: Time(0),
+            pulls: Record::default(),
             pace,
             overdue,
             stated_wait: Duration::ZERO,

@@ -23,6 +23,7 @@ use crate::express::block::{Extent, long_request, put_request, requests};
 use crate::express::caller::rto::Rto;
 use crate::express::channel::Channel;
 use crate::express::outbox::orders::{Orders, layout};
+use crate::express::page::{PROMPT, Shard};
 use crate::failure::{Failure, Fault, Refusal};
 use crate::handoff::{Leg, MessageId, Order, PeersMessage, Report, ToBulk, ToExpress};
 use crate::memory::Buffer;
@@ -48,7 +49,9 @@ pub struct Long {
     into: SmallVec<[(usize, Box<dyn Buffer>); 1]>,
     /// The calls that were cancelled, and so have had their buffers back.
     withdrawn: Mask,
-    /// The calls whose responses the bulk lane is fetching, and its name for the response of the bundle's first call.
+    /// The responses that are arriving and are too long to be pages, by their calls' indexes.
+    shards: Vec<(usize, Shard)>,
+    /// The calls whose responses are arriving, as pages or in the bulk lane, and that lane's name for the response of the bundle's first call.
     receiving: Option<(Mask, PeersMessage)>,
     /// The calls whose long responses have come whole, which their server is told in batches.
     received: Mask,
@@ -77,9 +80,25 @@ enum Request {
 }
 
 impl Long {
-    /// The calls whose responses the bulk lane is fetching.
+    /// The calls whose responses are arriving.
     pub fn receiving(&self) -> Mask {
         self.receiving.map_or(Mask::NONE, |(calls, _)| calls)
+    }
+
+    /// Those of them that the bulk lane is fetching.
+    fn in_bulk(&self) -> Mask {
+        self.receiving() - self.claim.paging()
+    }
+
+    /// Takes a call whose response has come whole.
+    pub fn on_received(&mut self, index: usize) {
+        self.receiving.iter_mut().for_each(|(calls, _)| *calls -= Mask::of(index));
+        self.received |= Mask::of(index);
+    }
+
+    /// Whether pages may be written to all of its buffers.
+    pub fn has_only_plain_buffers(&self) -> bool {
+        self.into.iter().all(|(_, buffer)| buffer.is_plain())
     }
 
     fn is_sending(&self) -> bool {
@@ -109,8 +128,11 @@ impl Long {
     pub fn give_back(&mut self, index: usize, call: &mut NewCall) {
         let at = self.into.iter().position(|&(other, _)| other == index);
         call.into = at.map(|at| self.into.swap_remove(at).1);
-        if let Some(Push { method, one_way, request: Request::Unsent(body), .. }) = self.push.take() {
-            (call.method, call.one_way, call.body) = (method, one_way, body);
+        // The push stays, so that its slot is given back.
+        if let Some(Push { method, one_way, request, .. }) = &mut self.push
+            && let Request::Unsent(body) = std::mem::replace(request, Request::Gone)
+        {
+            (call.method, call.one_way, call.body) = (*method, *one_way, body);
         }
     }
 
@@ -214,36 +236,70 @@ impl<T> Caller<T> {
     #[cold]
     pub(super) fn take_head(
         &mut self,
-        now: Time,
+        (now, served): (Time, Duration),
         key: BundleKey,
         call: Mask,
         (head, extent): (&[u8], Extent),
     ) -> Result<(), Dropped> {
         let bundle = &mut self.bundles[key];
-        let (Stage::Sent(flight), Some(link)) = (&bundle.stage, &self.peers.all[bundle.peer].link) else {
+        let (Stage::Sent(flight), Some(link)) = (&bundle.stage, &mut self.peers.all[bundle.peer].link) else {
             return Ok(());
         };
         let index = call.indexes().next().filter(|_| call.len() == 1).ok_or(Dropped::Malformed)?;
-        let (layout, long) = (layout(&link.channel, head, extent)?, bundle.long.get_or_insert_default());
-        if let Some(Ok((method, ..))) = requests(&flight.block).nth(index) {
-            self.peers.directory.expectations.on_long_response(now, method, extent.length);
+        let (seq, layout) = (Seq(flight.first.0 + index as u64), layout(&link.channel, head, extent)?);
+        let message = link.channel.describe(seq, Leg::Response, layout, bundle.class.deadline);
+        link.pulls.are_slow = served > PROMPT;
+        bundle.timing.answered_at = None;
+        let page = bundle.long.as_mut().and_then(|long| long.claim.page(index));
+        if page.is_some_and(|page| page.length() != extent.length) {
+            return Err(Dropped::Malformed);
         }
+        let into = match bundle.long.as_mut().and_then(|long| long.claim.take_page(index)) {
+            Some(page) => page.into_buffer(),
+            None => match self.begin_response(now, key, index, extent.length) {
+                Some(into) => into,
+                None => return Ok(()),
+            },
+        };
+        if let (Some(long), Some(shard)) =
+            (&mut self.bundles[key].long, self.peers.directory.intake.begin(extent.length))
+        {
+            long.shards.push((index, shard));
+        }
+        self.orders.receive(message, head, into);
+        self.free_if_ended(key, false);
+        Ok(())
+    }
+
+    /// Counts the call at `index` as receiving a response of this `length`, and returns its buffer if it has one. `None` if the call
+    /// has had to end.
+    pub(super) fn begin_response(
+        &mut self,
+        now: Time,
+        key: BundleKey,
+        index: usize,
+        length: usize,
+    ) -> Option<Option<Box<dyn Buffer>>> {
+        let (bundle, call) = (&mut self.bundles[key], Mask::of(index));
+        let (Stage::Sent(flight), Some(link)) = (&bundle.stage, &self.peers.all[bundle.peer].link) else {
+            return None;
+        };
+        if let Some(Ok((method, ..))) = requests(&flight.block).nth(index) {
+            self.peers.directory.expectations.on_long_response(now, method, length);
+        }
+        let long = bundle.long.get_or_insert_default();
         long.receiving = Some((long.receiving() | call, link.channel.message(flight.first, Leg::Response)));
-        match long.take_buffer(index, extent.length) {
-            Ok(_) if bundle.cancelled.has(index) => self.fail(key, call, &INTERRUPTED),
-            Ok(into) => {
-                let (seq, deadline) = (Seq(flight.first.0 + index as u64), bundle.class.deadline);
-                self.orders.receive(link.channel.describe(seq, Leg::Response, layout, deadline), head, into);
-                bundle.timing.answered_at = None;
+        let failure = match long.take_buffer(index, length) {
+            Ok(into) if !bundle.cancelled.has(index) => {
                 let left = (bundle.open - long.receiving()).len();
                 self.hold_slots(key, |slots| slots.at_most(left as u32));
-                self.free_if_ended(key, false);
+                return Some(into);
             }
-            Err(failure) => {
-                self.fail(key, call, &failure);
-            }
-        }
-        Ok(())
+            Ok(_) => INTERRUPTED,
+            Err(failure) => failure,
+        };
+        self.fail(key, call, &failure);
+        None
     }
 
     /// Takes a report from the bulk lane.
@@ -281,18 +337,16 @@ impl<T> Caller<T> {
             }
             return;
         }
-        let Some((receiving, _)) = long.receiving.as_mut().filter(|(calls, _)| calls.has(index)) else {
+        if !long.in_bulk().has(index) {
             return self.drop_report(report);
-        };
+        }
         if matches!(report, Report::Received(_)) {
-            *receiving -= Mask::of(index);
-            long.received |= Mask::of(index);
+            long.on_received(index);
             let is_crowded = link.channel.flows.get().is_some_and(|flows| flows.is_crowded());
-            self.pulls.on_response(
-                now,
-                (now - flight.left_at).saturating_sub(bundle.timing.served),
-                is_crowded,
-            );
+            let took = (now - flight.left_at).saturating_sub(bundle.timing.served);
+            self.pulls.on_response(now, took, is_crowded);
+            self.peers.directory.intake.on_message(now, took, &link.channel);
+            self.peers.all[bundle.peer].link.iter_mut().for_each(|link| link.pulls.have_lapsed = false);
         }
         let result = match report {
             Report::Received(response) => Ok(response),
@@ -342,7 +396,7 @@ impl<T> Caller<T> {
             ),
             _ if is_answering && is_blocked(link, now, flight.left_at) => {
                 let port = bulk_address(link.channel.peer).port();
-                (long.receiving(), Failure::Executed(Fault::ResponseBlocked { port }))
+                (long.in_bulk(), Failure::Executed(Fault::ResponseBlocked { port }))
             }
             _ => return,
         };
@@ -387,18 +441,24 @@ impl<T> Caller<T> {
         let wanted = bundle.open - bundle.cancelled;
         long.withdrawn |= long.into.iter().map(|&(index, _)| index).collect::<Mask>() - wanted;
         long.into.retain(|(index, _)| wanted.has(*index));
-        let unwanted = long.receiving() - wanted;
+        let (unwanted, in_bulk) = (long.receiving() - wanted, long.in_bulk());
         if let Some((receiving, (peer, first))) = &mut long.receiving {
-            for index in unwanted.indexes() {
+            for index in (unwanted & in_bulk).indexes() {
                 let id = MessageId { seq: Seq(first.seq.0 + index as u64), ..*first };
                 self.orders.push(Order::StopReceiving((*peer, id)));
             }
             *receiving -= unwanted;
         }
+        let receiving = long.receiving();
+        long.claim.pages.retain(|(index, _)| receiving.has(*index));
+        long.shards.retain(|(index, _)| receiving.has(*index));
+        if has_returned {
+            long.claim.void_credit();
+        }
         let mut is_due = !unwanted.is_empty();
         if let (Stage::Sent(flight), Some(link)) = (&mut bundle.stage, &mut self.peers.all[bundle.peer].link)
         {
-            flight.set_in_bulk(long.is_sending(), long.receiving(), bundle.open);
+            flight.set_in_bulk(long.is_sending(), long.in_bulk(), bundle.open);
             let fresh = long.received - std::mem::replace(&mut long.counted, long.received);
             is_due |= link.count_long_responses(fresh.len(), !long.receiving().is_empty());
             let done = long.received | unwanted;
@@ -407,8 +467,7 @@ impl<T> Caller<T> {
                 self.outbox.say(link.channel.id, Priority::TOP, ack);
             }
         }
-        let arriving = long.receiving().len();
-        self.pulls.recount((bundle.peer, &mut long.claim), (bundle.open.len(), arriving));
+        self.pulls.recount((bundle.peer, &mut long.claim), (bundle.open, receiving));
         bundle.long = Some(long);
         is_due
     }

@@ -6,6 +6,7 @@ mod serving;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
 use crate::counters::Counters;
 use crate::crypto::{Keys, expand};
-use crate::express::{Event, Read, RequestId, Sends, Sink, Watermarks};
+use crate::express::{Event, NewCall, Paging, Read, RequestId, Sends, Sink, Watermarks};
 use crate::handoff::{ToBulk, ToExpress};
 use crate::route::Destination;
 use crate::units::Time;
@@ -42,9 +43,32 @@ impl Hub {
         }
     }
 
+    /// Which calls are likely to move pages.
+    pub fn forecast(&self, config: &Config) -> Forecast {
+        Forecast {
+            directory: self.directory.clone(),
+            page_bytes: config.tuning.short_bytes + 1..config.max_page_bytes() + 1,
+        }
+    }
+
     /// Which peers are silent.
     pub fn monitor(&self) -> Arc<Monitor> {
         self.directory.monitor.clone()
+    }
+}
+
+/// Tells a driver which calls are likely to move pages.
+pub struct Forecast {
+    directory: Arc<Directory>,
+    page_bytes: Range<usize>,
+}
+
+impl Forecast {
+    /// Whether `call` is one. It is then best made apart from short calls, and its buffer must be [plain](crate::borrow_runs).
+    #[inline]
+    pub fn expects_page(&self, call: &NewCall) -> bool {
+        let expected = self.directory.expectations.of(call, self.page_bytes.start - 1, false);
+        expected.is_some_and(|it| self.page_bytes.contains(&(it.bytes as usize)))
     }
 }
 
@@ -96,7 +120,7 @@ impl<T> Express<T> {
         let (hedges, hooks, origin, now, answers, ended, work, events, orders, transmits) =
             Default::default();
         let mut server = Server::new(hub.acceptor.clone(), config.partition.into());
-        server.monitor = hub.directory.monitor.clone();
+        (server.monitor, server.intake) = (hub.directory.monitor.clone(), hub.directory.intake.clone());
         let caller = Caller::new(config, keys, seed, hub.directory.clone());
         Self {
             only: None,
@@ -113,6 +137,17 @@ impl<T> Express<T> {
             orders,
             transmits,
         }
+    }
+
+    /// Has pages that have no buffer of their own arrive in `memory`, and tells how many bytes of them its socket holds.
+    pub fn receive_pages_in(&mut self, memory: Box<dyn crate::Memory>, socket_bytes: usize) {
+        self.caller.receive_pages_in(memory, socket_bytes);
+    }
+
+    /// What it expects of pages.
+    #[inline]
+    pub fn paging(&self) -> Paging {
+        if self.does(Half::Calling) { self.caller.paging() } else { Paging::Idle }
     }
 
     /// From now on it is given the work of only this `half`, so a pass need not look at the other.

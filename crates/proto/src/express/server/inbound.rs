@@ -107,10 +107,19 @@ impl Inbound {
             Says::Probe(stamp) => self.answer_retry(first, mask, asked(stamp), cx),
             Says::Cancel(stamp) => return self.cancel(first, mask, asked(stamp), cx),
             Says::Fetch(stamp, gap) => {
-                if let Some(served) = self.bundles.get_mut(first) {
-                    served.asked = asked(stamp);
-                    served.repeat(mask, gap, &mut Way { channel: &self.channel, cx });
-                }
+                let asked = asked(stamp);
+                self.change(first, cx, |served, way| {
+                    served.asked = asked;
+                    served.repeat(mask, gap, way);
+                    served.give_up_pages(mask, way);
+                });
+            }
+            Says::Grant { stamp, from, to } => {
+                let asked = asked(stamp);
+                self.change(first, cx, |served, way| {
+                    served.asked = asked;
+                    served.grant(mask, from..to, way);
+                });
             }
             Says::Ack { end } => {
                 self.change(first, cx, |served, way| {

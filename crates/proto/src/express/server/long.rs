@@ -3,8 +3,10 @@
 //! What must stay true: whatever the bulk lane has been asked to do is finished or called off when the bundle is freed.
 
 use super::crowd::Ticket;
+use super::pages::Pages;
 use crate::express::channel::Channel;
 use crate::express::outbox::orders::Orders;
+use crate::express::page::Shard;
 use crate::handoff::{Leg, Order};
 use crate::units::{Method, Seq, Time};
 use crate::wire::bundle::Mask;
@@ -20,13 +22,15 @@ pub struct Push {
     /// The latest that its caller has stated (rule D2).
     pub start_by: Time,
     pub _ticket: Ticket,
+    pub _shard: Option<Shard>,
 }
 
 #[derive(Default)]
 pub struct InBulk {
     pub push: Option<Box<Push>>,
-    /// The calls whose responses are being sent.
+    /// The calls whose responses are being sent, by the bulk lane or as pages.
     pub sending: Mask,
+    pub pages: Option<Box<Pages>>,
 }
 
 impl InBulk {
@@ -42,7 +46,9 @@ impl InBulk {
             orders.push(Order::StopReceiving(channel.message(first, Leg::Request)));
         }
         for index in (self.sending & calls).indexes() {
-            orders.push(Order::StopSending(channel.message(Seq(first.0 + index as u64), Leg::Response)));
+            if self.pages.as_mut().and_then(|pages| pages.take(index)).is_none() {
+                orders.push(Order::StopSending(channel.message(Seq(first.0 + index as u64), Leg::Response)));
+            }
         }
         self.sending -= calls;
     }

@@ -18,7 +18,7 @@ use crate::path::Path;
 use crate::route::Route;
 use crate::units::{Seq, SessionId};
 use crate::wire::bundle::Mask;
-use crate::wire::bundle::{Echo, Frame, Piece, Says, Try};
+use crate::wire::bundle::{Echo, Frame, Piece, Place, Says, Try};
 use crate::wire::challenge::Sighting;
 use crate::wire::fields::{Gap, Stamp};
 use crate::wire::handshake::{Hello, Preamble, Watermark, Welcome};
@@ -178,6 +178,11 @@ impl Member {
             1 => Says::Cancel(stamp),
             2 => Says::Ack { end: self.seq() },
             3 => Says::Fetch(stamp, self.gap()),
+            4 => Says::Grant {
+                stamp,
+                from: self.pick([0, 9_000, 1 << 31]),
+                to: self.pick([0, 20_000, 1 << 31]),
+            },
             5 => {
                 let block =
                     long_request(Method(self.pick([0, 50_000])), self.rng.bool(), (&[7; 64], self.extent()));
@@ -223,6 +228,14 @@ impl Member {
             10 => {
                 let block = long_response(&[7; 64], self.extent());
                 Says::Answers(echo, self.piece(&block, &mut data))
+            }
+            11 => {
+                data.resize(self.pick([0, 1, 300]), 7);
+                let place = Place {
+                    length: self.pick([0, 1, 300, 20_000, 1 << 31]),
+                    offset: self.pick([0, 1, 19_700]),
+                };
+                Says::Chunk(place, self.rng.bool().then_some(echo))
             }
             0..4 => Says::Status { echo, lacks: self.gap(), working: self.mask(), answered: self.mask() },
             _ => {

@@ -42,10 +42,12 @@ impl Inbound {
             self.record(first, mask, cx.room)?;
             let message = self.channel.describe(first, Leg::Request, layout, deadline);
             let _ticket = cx.crowd.enter(&mut self.member);
+            let _shard = cx.intake.begin(extent.length);
             self.state_window(asked, cx);
             self.change(first, cx, |served, way| {
                 (served.running, served.accepted_at) = (served.running | mask, way.cx.now);
-                served.in_bulk.push = Some(Push { method, one_way, is_idempotent, start_by, _ticket }.into());
+                served.in_bulk.push =
+                    Some(Push { method, one_way, is_idempotent, start_by, _ticket, _shard }.into());
             });
             cx.work.orders.receive(message, head, None);
             cx.work.announced.push(Announced {
@@ -94,6 +96,8 @@ impl Inbound {
                 let Push { method, one_way, is_idempotent, start_by, .. } =
                     *self.change(first, cx, |served, _| served.in_bulk.push.take())??;
                 cx.crowd.on_received(cx.now);
+                let took = cx.now - self.bundles[first].accepted_at;
+                cx.intake.on_message(cx.now, took, &self.channel);
                 // The goodbye has said that it would never run.
                 let refusal = cx.admission.has_closed().then_some(Verdict::Draining);
                 let is_late = cx.now >= start_by.min(self.bundles[first].deadline);
