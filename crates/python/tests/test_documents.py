@@ -23,6 +23,7 @@ EXAMPLES = {
         ROOT / "docs/services.md",
         ROOT / "docs/streams.md",
         ROOT / "docs/calls.md",
+        ROOT / "docs/tcp.md",
     ]
     for number, example in enumerate(re.findall(r"```python\n(.*?)```", path.read_text(), re.DOTALL))
 }

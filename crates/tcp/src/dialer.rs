@@ -16,8 +16,8 @@ use crate::connection::{Connection, End, Open};
 use crate::handshake::{self, Offer};
 use crate::{Carrier, Host, Port, SLOTS, Slot, Wants};
 
-/// TCP would take a second to repeat a lost SYN. Every fourth attempt waits longer, for a peer that is far.
-const CONNECT_WITHIN: (Duration, Duration) = (Duration::from_millis(300), Duration::from_millis(1_500));
+/// TCP would take a second to repeat a lost SYN, so the next attempt does. No farther peer can be reached.
+const CONNECT_WITHIN: Duration = Duration::from_millis(500);
 /// The most SYNs that are out at once: for attempts that are likely to succeed, and for the others.
 const MAX_CONNECTING: [usize; 2] = [64, 16];
 /// A paused server's kernel accepts connections. It is left the one that it has.
@@ -73,18 +73,17 @@ pub struct Dialer {
 }
 
 impl Dialer {
-    /// One attempt, after so many `failures`. With certificates, a first connection may only show that TLS must agree a key.
-    pub async fn connect(&self, slot: Slot, failures: u32, is_likely: bool) -> Result<Open, Failure> {
+    /// One attempt. With certificates, a first connection may only show that TLS must agree a key.
+    pub async fn connect(&self, slot: Slot, is_likely: bool) -> Result<Open, Failure> {
         let (peer, keys) = (self.target.peer, self.host.keys().ok_or_else(closed)?);
-        let within = if failures % 4 == 3 { CONNECT_WITHIN.1 } else { CONNECT_WITHIN.0 };
         let offered = keys.for_carrier(peer);
-        match self.offer(&offered, slot, (within, is_likely)).await {
+        match self.offer(&offered, slot, is_likely).await {
             Err(Failure::Handshake(handshake::Failure::NoKey)) => {}
             result => return result,
         }
         for _ in 0..LOOK_FOR_PAIR_KEY.1 {
             match keys.after_carriers_offer(peer, &offered) {
-                Ok(key) => return self.offer(&[key], slot, (within, true)).await,
+                Ok(key) => return self.offer(&[key], slot, true).await,
                 Err(Refusal::TlsUnfinished) => sleep(LOOK_FOR_PAIR_KEY.0).await,
                 Err(refusal) => return Err(Failure::Refused(refusal)),
             }
@@ -92,23 +91,19 @@ impl Dialer {
         Err(Failure::Refused(Refusal::TlsUnfinished))
     }
 
-    async fn offer(
-        &self,
-        keys: &[Arc<Credential>],
-        slot: Slot,
-        (within, is_likely): (Duration, bool),
-    ) -> Result<Open, Failure> {
+    async fn offer(&self, keys: &[Arc<Credential>], slot: Slot, is_likely: bool) -> Result<Open, Failure> {
         let Target { peer, port } = self.target;
         let turn = self.carrier.turns.connecting[usize::from(!is_likely)].acquire().await;
-        let mut stream =
-            timeout(within, crate::connect(self.local.ip(), peer, None)).await.map_err(io::Error::from)??;
+        let mut stream = timeout(CONNECT_WITHIN, crate::connect(self.local.ip(), peer, None))
+            .await
+            .map_err(io::Error::from)??;
         drop(turn);
         // It is the same for both ports and for each connection, so the server sees no change of address.
         let number = NonZeroU32::new(self.carrier.draw(peer) as u32).unwrap_or(NonZeroU32::MIN);
         let offer = Offer { stands_for: (port, slot), port: self.local.port(), number };
         timeout(HANDSHAKE_WITHIN, handshake::call(&mut stream, offer, keys))
             .await
-            .map_err(io::Error::from)??;
+            .map_err(|late| handshake::Failure::BrokenOff(late.into()))??;
         let inlet = self.host.inlet(port, slot, false).ok_or_else(closed)?;
         let addresses = Addresses { from: self.target.address(), to: ([0; 4], 0).into() };
         Ok(Connection::open(stream, End::Caller, addresses, inlet, &self.carrier.backlog_bytes)?)
@@ -126,7 +121,7 @@ impl Dialer {
             wants[slot].notified().await;
             let mut has_failed = true;
             if let Ok(_turn) = self.carrier.turns.further.try_acquire()
-                && let Ok(open) = self.connect(slot, 0, false).await
+                && let Ok(open) = self.connect(slot, false).await
             {
                 let (_in_use, mut kept) = (self.carrier.take_up(&open, slot, None), pin!(open.keep()));
                 while open.take_use() {

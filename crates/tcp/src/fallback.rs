@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::connection::Connection;
 use crate::dialer::{Dialer, Failure, Target};
@@ -27,8 +27,11 @@ const ECHOES: u32 = 4;
 const FIRST_ECHOES_APART: Duration = Duration::from_millis(30);
 /// The later ones are as far apart as the connection took to make, which is over two round trips, within these bounds.
 const LATER_ECHOES_APART: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(100));
-/// The least time between two attempts. It doubles with each that fails, unless TCP has carried the port's packets before.
-const RESTS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));
+/// The least time from the start of one attempt to the next, for a port that TCP has carried before. It is twice this for any
+/// other. A peer that returns must be served within a second (rule F2), and a SYN costs a dead one no more than a hello does.
+const REST: Duration = Duration::from_millis(250);
+/// A port that accepts connections and fails their handshakes may be another program's. So its rest doubles, up to so many times.
+const MAX_DOUBLINGS: u32 = 3;
 /// How often a connection that is in use asks whether UDP is back, and how often one that is idle does.
 const ECHO_EVERY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(5));
 const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(600);
@@ -76,7 +79,7 @@ pub fn doubt(carrier: &Arc<Carrier>, target: Target) -> Option<impl Future<Outpu
         .clone();
     drop(tasks);
     let dialer = Dialer { carrier: carrier.clone(), host, local, target };
-    Some(Task { dialer, signals, returned, failures: 0, has_carried: false }.run())
+    Some(Task { dialer, signals, returned, has_carried: false }.run())
 }
 
 struct Task {
@@ -84,8 +87,6 @@ struct Task {
     signals: Arc<Signals>,
     /// It changes with each echo that returns.
     returned: watch::Receiver<()>,
-    /// The attempts in a row that have failed.
-    failures: u32,
     has_carried: bool,
 }
 
@@ -93,7 +94,8 @@ struct Task {
 enum Outcome {
     /// UDP works, or nobody calls the peer any more.
     Needless,
-    Failed,
+    NoConnection,
+    NoHandshake,
     /// One end does not accept the other's key or certificate.
     Refused,
     /// The connection has carried packets, and then broken.
@@ -108,40 +110,47 @@ impl Task {
         let is_likely = self.dialer.target.port == Port::Bulk
             && self.dialer.carrier.carries(self.dialer.target.peer, Port::Express);
         if self.udp_answers(if is_likely { 1 } else { ECHOES }, FIRST_ECHOES_APART).await {
-            return sleep(RESTS.0).await;
+            return sleep(REST).await;
         }
+        let (mut doublings, mut is_first) = (0, true);
         loop {
-            let began = Instant::now();
-            match self.attempt().await {
-                Outcome::Needless => return sleep(RESTS.0).await,
-                Outcome::Broke { was_in_use: true } if began.elapsed() >= RESTS.0 => continue,
-                Outcome::Broke { .. } => {}
-                Outcome::Failed => self.failures += 1,
+            let (began, rest) = (Instant::now(), if self.has_carried { REST } else { 2 * REST });
+            match self.attempt(std::mem::take(&mut is_first)).await {
+                Outcome::Needless => return sleep(REST).await,
+                Outcome::Broke { was_in_use: true } if began.elapsed() >= REST => continue,
+                Outcome::Broke { .. } | Outcome::NoConnection => doublings = 0,
+                Outcome::NoHandshake if self.has_carried => {}
+                Outcome::NoHandshake => {
+                    sleep_until(began + REST * (1 << doublings)).await;
+                    doublings = MAX_DOUBLINGS.min(doublings + 1);
+                }
                 Outcome::Refused => self.pass_refusal_on().await,
             }
-            let doublings = if self.has_carried { 0 } else { self.failures.saturating_sub(1).min(8) };
-            sleep((RESTS.0 * (1 << doublings)).min(RESTS.1)).await;
+            sleep_until(began + rest).await;
             if timeout(FORGET_AFTER, self.signals.doubts.notified()).await.is_err() {
                 return;
             }
         }
     }
 
-    async fn attempt(&mut self) -> Outcome {
+    async fn attempt(&mut self, is_first: bool) -> Outcome {
         let (began, mut returned) = (Instant::now(), self.returned.clone());
         self.send_echo();
         let connected = tokio::select! {
             biased;
             _ = returned.changed() => return Outcome::Needless,
-            connected = self.dialer.connect(0, self.failures, self.failures == 0 || self.has_carried) => connected,
+            connected = self.dialer.connect(0, is_first || self.has_carried) => connected,
         };
         let open = match connected {
             Ok(open) => open,
             Err(failure) => {
                 // Any peer that has died comes here.
                 tracing::debug!(peer = %self.dialer.target.peer, "UDP does not reach the peer, and TCP cannot stand in: {failure}");
-                let is_refused = matches!(failure, Failure::Refused(refusal) if refusal.denies_credentials());
-                return if is_refused { Outcome::Refused } else { Outcome::Failed };
+                return match failure {
+                    Failure::NoConnection(_) => Outcome::NoConnection,
+                    Failure::Refused(refusal) if refusal.denies_credentials() => Outcome::Refused,
+                    _ => Outcome::NoHandshake,
+                };
             }
         };
         if self.udp_answers(ECHOES, began.elapsed().clamp(LATER_ECHOES_APART.0, LATER_ECHOES_APART.1)).await {
@@ -151,7 +160,7 @@ impl Task {
         let in_use = self.dialer.carrier.take_up(&open, 0, wants);
         let (peer, port) = (self.dialer.target.peer, self.dialer.target.address().port());
         self.dialer.host.on_reached(peer);
-        (self.failures, self.has_carried) = (0, true);
+        self.has_carried = true;
         static LOGGED: [Seldom; 2] = [const { Seldom::new() }; 2];
         LOGGED[0].then(|| {
             tracing::warn!(%peer, "UDP does not pass to the peer's port {port} and back, so its packets go by TCP, which is slower");
@@ -166,7 +175,7 @@ impl Task {
             LOGGED[1].then(|| tracing::info!(%peer, "UDP passes to the peer's port {port} again, so its packets have left TCP"));
         }
         // Answers are still on their way.
-        _ = timeout(RESTS.0, kept).await;
+        _ = timeout(REST, kept).await;
         Outcome::Needless
     }
 
@@ -190,7 +199,7 @@ impl Task {
             let has_answered = tokio::select! {
                 biased;
                 has_answered = self.udp_answers(1, period) => has_answered,
-                () = async { (sleep(RESTS.0).await, signals.doubts.notified().await).0 } => false,
+                () = async { (sleep(REST).await, signals.doubts.notified().await).0 } => false,
             };
             // One may get through a path that loses nearly all.
             if has_answered && self.udp_answers(1, ECHO_EVERY.0).await {

@@ -131,6 +131,23 @@ fn a_restarted_server_is_reached_again_with_a_key_and_with_certificates() {
     });
 }
 
+/// Any three attempts in three seconds will do, so a stall of the machine only costs another look.
+#[test]
+fn a_peer_that_has_long_been_dead_is_still_tried_more_than_once_a_second() {
+    in_own_network(|| {
+        block(&[ALL_UDP]);
+        let caller = builder().bind(CALLER).unwrap();
+        eventually(|| call(&caller, 100).is_err() && connections_begun() >= 6);
+        eventually(|| {
+            let (before, began) = (connections_begun(), Instant::now());
+            eventually(|| call(&caller, 100).is_err() && connections_begun() >= before + 3);
+            began.elapsed() < Duration::from_secs(3)
+        });
+        let _server = serving(builder()).tcp(true).bind(SERVER).unwrap();
+        eventually(|| call(&caller, 100).is_ok());
+    });
+}
+
 #[test]
 fn calls_return_to_udp_when_tcp_is_blocked_in_its_turn() {
     in_own_network(|| {

@@ -23,10 +23,10 @@ fn hammer(caller: &Endpoint, method: &str) -> u64 {
 }
 
 #[test]
-fn a_dead_peer_draws_about_one_connection_a_second_however_often_it_is_called() {
+fn a_dead_peer_draws_two_syns_a_second_however_often_it_is_called() {
     in_own_network(|| {
         let seconds = hammer(&builder().bind(CALLER).unwrap(), "once");
-        assert!((1..=2 + seconds).contains(&connections_begun()), "{}", connections_begun());
+        assert!((1..=3 + 2 * seconds).contains(&connections_begun()), "{}", connections_begun());
     });
 }
 

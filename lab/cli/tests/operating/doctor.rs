@@ -115,6 +115,27 @@ fn a_firewall_on_the_bulk_port_is_named() {
 }
 
 #[test]
+fn a_fallback_to_tcp_is_named_and_where_there_is_none_so_is_the_setting() {
+    lanebreak_test_support::in_own_network(|| {
+        let block = |rule: &str| {
+            let table = format!(
+                "flush ruleset; table inet t {{ chain c {{ type filter hook input priority 0; {rule} drop; }}; }}"
+            );
+            assert!(std::process::Command::new("nft").arg(table).status().unwrap().success());
+        };
+        let site = Site::new();
+        let (listening, plain) =
+            (site.builder().tcp(true).bind("127.0.0.2:7400").unwrap(), bind(site.builder()));
+        block("udp dport 7401");
+        assert_says(&examine(&site, listening.address(), 0), "on 7401, so long messages go by TCP");
+        block("meta l4proto udp");
+        assert_says(&examine(&site, listening.address(), 0), "on 7400 or 7401, so all calls go by TCP");
+        assert_says(&examine(&site, plain.address(), 1), "run the peer with --tcp");
+        site.run("ping 127.0.0.2:7400 --count 1 --no-tcp-fallback", 1);
+    });
+}
+
+#[test]
 fn a_neighbour_on_the_next_ports_costs_no_path() {
     let site = Site::new();
     let address = own_address();
