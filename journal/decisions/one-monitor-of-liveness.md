@@ -72,8 +72,17 @@ The monitor has one lock, which a thread that is stopped at the wrong instant ca
 
 ## Who reads it
 
-`Endpoint::silence` is the one way for the layers. On the old lane it can only tell a suspect from the rest, so only the services' choice has moved to it.
-The transfers' pings and gRPC's watcher need silences of 1.6 s and of a few milliseconds, and the cache one of 300 ms. The transfers' can move once the old lane is deleted. gRPC's is finer than a tick, and takes names.
+The lane, hedges and services read it. The plan was that every layer would, but none of the others could delete its own rule:
+
+| Layer | Its own rule | Why the monitor cannot replace it |
+|---|---|---|
+| Transfers | A run of pings that go unanswered for 1.6 s | The monitor says that a peer *lives*, and a request from the peer shows that. A transfer must know that the peer *hears us*. Behind a cut of one direction the peer's requests keep coming for up to 2.6 s, by calculation, and P65 allows 2. `a_peer_that_hears_nothing_is_silent_though_its_own_requests_arrive` guards this |
+| Streams | A lease that both ends count from the same exchange | The server makes no tries, so its monitor knows nothing. And the two ends must give up in a known order |
+| gRPC's hedges | One task pings a peer for all calls that wait for it | A parked call makes no tries, so the pings must stay. The monitor would replace only their count of five lines, and knows no names |
+| The cache | It remembers the error of an outage | It has no count of its own. The service tells it when the server is back, and that reads the monitor |
+
+**A guess that was replaced.** A transfer once ignored any ping that the watchdog had ended, since nobody knew when that had left. That could put off noticing a death for as long as the lane was late.
+A call's slot now gets that time as the call leaves, for one store, and such a ping counts like any other.
 
 ## Figures
 
