@@ -251,5 +251,7 @@ fn quiet_calls_to_many_peers_take_no_more_packets_than_with_a_key() {
         let (by_key, by_certificate) = (packets_a_call(&with_key), packets_a_call(&|| builder(&files)));
         println!("packets for a quiet call: {by_key:?} with a key, {by_certificate:?} with certificates");
         assert!(by_certificate <= by_key + 0.5, "{by_key} {by_certificate}");
+        let declared = packets_a_call(&|| builder(&files).idempotent(["echo"]));
+        assert!(declared <= 2.5, "a declared call takes {declared} packets");
     });
 }
