@@ -63,6 +63,8 @@ struct Push {
     method: Method,
     one_way: bool,
     request: Request,
+    /// An idempotent call's copy of its request, for a successor of the server that has had all of it (rule S6).
+    spare: Option<Payload>,
     slot: Option<Slot>,
     /// Its server takes so long a message whole.
     is_whole: bool,
@@ -188,12 +190,14 @@ impl Bundle {
     /// Takes the request of the bundle's only call. No other call joins it.
     #[cold]
     pub fn hold_long_request(&mut self, call: &mut NewCall) {
+        let spare = self.class.is_idempotent.then(|| call.body.clone());
         let (method, one_way, request) =
             (call.method, call.one_way, Request::Unsent(std::mem::take(&mut call.body)));
         self.long.get_or_insert_default().push = Some(Push {
             method,
             one_way,
             request,
+            spare,
             slot: None,
             is_whole: false,
             why: None,
@@ -416,7 +420,7 @@ impl<T> Caller<T> {
             bundle.fail(long.receiving(), &LOST, &mut self.calls, &mut self.counters);
         }
         let is_wanted = (bundle.open - bundle.cancelled).has(0) && !long.receiving().has(0);
-        if let Some(Push { request, slot, is_whole, .. }) = &mut long.push {
+        if let Some(Push { request, spare, slot, is_whole, .. }) = &mut long.push {
             *request = match std::mem::replace(request, Request::Gone) {
                 Request::Unsent(message) if !is_wanted => {
                     self.orders.discard(message);
@@ -429,6 +433,10 @@ impl<T> Caller<T> {
                 }
                 request => request,
             };
+            spare.take_if(|_| !is_wanted).into_iter().for_each(|spare| self.orders.discard(spare));
+            if let (Request::Gone, Some(spare), true) = (&request, &spare, has_returned && !*is_whole) {
+                *request = Request::Unsent(spare.clone());
+            }
             if let Some(slot) = slot.take_if(|_| matches!(request, Request::Gone)) {
                 self.pushes.leave(slot, bundle.timing.left_at);
             }
