@@ -29,6 +29,9 @@ const MAX_BACKLOGS_BYTES: usize = 128 << 20;
 const READS_FOR: Duration = Duration::from_millis(100);
 /// It keeps a router's entry for an idle connection, and finds a peer whose host has gone.
 const KEEPALIVE: Duration = Duration::from_secs(30);
+/// A caller replaces a connection so long after its first retransmission, as when a firewall has forgotten it. That is quicker than
+/// TCP's second.
+const CALLERS_PATIENCE: Duration = Duration::from_millis(250);
 /// Only a caller can replace a connection, so a server bears a silent one for this long.
 const SERVERS_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -42,19 +45,16 @@ pub struct Connection {
     socket: Unshared<Socket>,
     /// What its packets seem to come from, and to arrive at.
     pub addresses: Addresses,
-    writer: Mutex<Writer>,
+    /// What waits for room in the socket. Whoever holds it may write.
+    backlog: Mutex<VecDeque<u8>>,
+    /// Who reads it, and when each last sent. Nobody does once it has ended.
+    readers: Mutex<Vec<(Arc<Inlet>, Instant)>>,
     unfinished: Mutex<Vec<u8>>,
     is_used: AtomicBool,
     has_ended: AtomicBool,
     /// It has a backlog, or has ended.
     needs_keeper: Notify,
     all_backlogs: Arc<AtomicUsize>,
-}
-
-struct Writer {
-    backlog: VecDeque<u8>,
-    /// Who reads it, and when each last sent. Nobody does once it has ended.
-    readers: Vec<(Arc<Inlet>, Instant)>,
 }
 
 /// Keeps a connection open.
@@ -73,14 +73,16 @@ impl Connection {
         // A sandbox may refuse any of these.
         _ = lanebreak_udp::stamp_segments(&socket);
         _ = socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 6));
-        if end == End::Server {
-            _ = socket.set_tcp_user_timeout(Some(SERVERS_PATIENCE));
-        }
+        _ = socket.set_tcp_user_timeout(Some(if end == End::Server {
+            SERVERS_PATIENCE
+        } else {
+            CALLERS_PATIENCE
+        }));
         let open = Open(Arc::new(Self {
             socket,
             addresses,
-            writer: Writer { backlog: VecDeque::new(), readers: vec![(inlet.clone(), Instant::now())] }
-                .into(),
+            backlog: Mutex::default(),
+            readers: vec![(inlet.clone(), Instant::now())].into(),
             unfinished: Mutex::default(),
             is_used: true.into(),
             has_ended: false.into(),
@@ -90,22 +92,19 @@ impl Connection {
         inlet.add(&open.0).map(|()| open)
     }
 
-    pub fn send(self: &Arc<Self>, segment_bytes: usize, bytes: &[u8], reader: Option<&Arc<Inlet>>) {
-        let mut writer = lock(&self.writer);
+    pub fn send(&self, segment_bytes: usize, bytes: &[u8]) {
+        let backlog = &mut *lock(&self.backlog);
         self.note_use();
-        let mut send = || {
-            reader.map(|reader| self.follow(&mut writer, reader)).transpose()?;
-            self.flush(&mut writer)?;
+        let sent = self.flush(backlog).and_then(|_| {
             frames::of_batch(segment_bytes, bytes)
-                .try_for_each(|(header, packets)| self.write(&mut writer, &header, packets))
-        };
-        if send().is_err() {
+                .try_for_each(|(header, packets)| self.write(backlog, &header, packets))
+        });
+        if sent.is_err() {
             self.shut();
         }
     }
 
-    fn write(&self, writer: &mut Writer, header: &[u8], packets: &[u8]) -> io::Result<()> {
-        let backlog = &mut writer.backlog;
+    fn write(&self, backlog: &mut VecDeque<u8>, header: &[u8], packets: &[u8]) -> io::Result<()> {
         let sent = match backlog.len() {
             0 => self.write_some([header, packets])?,
             bytes if bytes >= MAX_BACKLOG_BYTES || self.all_backlogs.load(Relaxed) >= MAX_BACKLOGS_BYTES => {
@@ -124,16 +123,16 @@ impl Connection {
     }
 
     /// Returns whether the backlog is empty.
-    fn flush(&self, writer: &mut Writer) -> io::Result<bool> {
-        if !writer.backlog.is_empty() {
-            let sent = self.write_some(writer.backlog.as_slices().into())?;
+    fn flush(&self, backlog: &mut VecDeque<u8>) -> io::Result<bool> {
+        if !backlog.is_empty() {
+            let sent = self.write_some(backlog.as_slices().into())?;
             self.all_backlogs.fetch_sub(sent, Relaxed);
-            writer.backlog.drain(..sent);
-            if writer.backlog.is_empty() {
-                writer.backlog.shrink_to_fit();
+            backlog.drain(..sent);
+            if backlog.is_empty() {
+                backlog.shrink_to_fit();
             }
         }
-        Ok(writer.backlog.is_empty())
+        Ok(backlog.is_empty())
     }
 
     fn write_some(&self, parts: [&[u8]; 2]) -> io::Result<usize> {
@@ -146,17 +145,18 @@ impl Connection {
     }
 
     /// A partition that awaits no answer may leave its sockets unread for long. So each that sends reads the connection itself.
-    fn follow(self: &Arc<Self>, Writer { readers, .. }: &mut Writer, sender: &Arc<Inlet>) -> io::Result<()> {
+    pub fn follow(self: &Arc<Self>, sender: &Arc<Inlet>) {
+        let mut readers = lock(&self.readers);
         let now = Instant::now();
         match readers.iter().position(|(inlet, _)| Arc::ptr_eq(inlet, sender)) {
             Some(known) => readers[known].1 = now,
             None if readers.is_empty() => {}
-            None => sender.add(self).map(|()| readers.push((sender.clone(), now)))?,
+            None if sender.add(self).is_ok() => readers.push((sender.clone(), now)),
+            None => return,
         }
         readers
             .extract_if(.., |(_, sent_at)| now > *sent_at + READS_FOR)
             .for_each(|(inlet, _)| inlet.remove(self));
-        Ok(())
     }
 
     /// Reads once, and returns whether there may be more.
@@ -185,10 +185,10 @@ impl Connection {
 
     /// What the kernel has taken still leaves.
     pub fn end(&self) {
-        let mut writer = lock(&self.writer);
-        writer.readers.drain(..).for_each(|(inlet, _)| inlet.remove(self));
-        self.all_backlogs.fetch_sub(std::mem::take(&mut writer.backlog).len(), Relaxed);
+        lock(&self.readers).drain(..).for_each(|(inlet, _)| inlet.remove(self));
+        // In this order, so that no later write can add to the backlog.
         self.shut();
+        self.all_backlogs.fetch_sub(std::mem::take(&mut *lock(&self.backlog)).len(), Relaxed);
         self.has_ended.store(true, Relaxed);
         self.needs_keeper.notify_one();
     }
@@ -204,13 +204,13 @@ impl Connection {
     }
 
     async fn work_off_backlog(&self) -> io::Result<()> {
-        if lock(&self.writer).backlog.is_empty() {
+        if lock(&self.backlog).is_empty() {
             return Ok(());
         }
         let room = lanebreak_udp::watch_with_tokio(self.socket.as_fd(), tokio::io::Interest::WRITABLE)?;
         loop {
             room.writable().await?.clear_ready();
-            if self.flush(&mut lock(&self.writer))? {
+            if self.flush(&mut lock(&self.backlog))? {
                 return Ok(());
             }
         }

@@ -38,7 +38,7 @@ fn batch(number: u32) -> Vec<u8> {
 async fn a_peer_that_does_not_read_costs_bounded_memory_and_only_whole_frames() {
     const BATCHES: u32 = 1_000;
     let Pair { ends: [near, _far], inlets, backlogs, outer: _outer } = pair().await;
-    (0..BATCHES).for_each(|number| near.send(1_400, &batch(number), None));
+    (0..BATCHES).for_each(|number| near.send(1_400, &batch(number)));
     assert!((MAX_BACKLOG_BYTES..MAX_BACKLOG_BYTES + (1 << 16)).contains(&backlogs.load(Relaxed)));
 
     let (mut frames, mut numbers) = (Frames::default(), Vec::new());
@@ -51,7 +51,7 @@ async fn a_peer_that_does_not_read_costs_bounded_memory_and_only_whole_frames() 
             }
             // Only the keeper writes the backlog.
             if backlogs.load(Relaxed) == 0 && frames.iter().len() == 0 {
-                near.send(1_400, &batch(BATCHES), None);
+                near.send(1_400, &batch(BATCHES));
             }
             tokio::task::yield_now().await;
         }
@@ -65,10 +65,10 @@ async fn a_peer_that_does_not_read_costs_bounded_memory_and_only_whole_frames() 
 #[tokio::test]
 async fn what_a_peer_sent_before_it_closed_is_read_even_after_a_send_has_failed() {
     let Pair { ends: [near, far], inlets, backlogs, outer: _outer } = pair().await;
-    near.send(5, b"never read", None);
-    far.send(7, b"goodbye", None);
+    near.send(5, b"never read");
+    far.send(7, b"goodbye");
     drop(far);
-    (0..100).for_each(|number| near.send(1_400, &batch(number), None));
+    (0..100).for_each(|number| near.send(1_400, &batch(number)));
     let (mut frames, mut heard) = (Frames::default(), Vec::new());
     while inlets[0].has_any() {
         inlets[0].read(&mut frames);
@@ -83,11 +83,11 @@ async fn a_connection_is_read_by_each_reader_that_sends_by_it_and_in_the_end_by_
     let Pair { ends: [near, _far], inlets, outer, .. } = pair().await;
     let other = Inlet::within(Some(outer.clone()));
     for reader in [&other, &inlets[0], &other] {
-        near.send(1, b"x", Some(reader));
+        near.follow(reader);
         assert!(reader.has_any());
     }
     std::thread::sleep(2 * READS_FOR);
-    near.send(1, b"x", Some(&other));
+    near.follow(&other);
     assert!(!inlets[0].has_any() && other.has_any());
     drop(near);
     assert!(!other.has_any());

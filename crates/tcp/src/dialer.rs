@@ -1,4 +1,4 @@
-//! A caller's connections to one of a peer's ports: how each is made, and when the bulk lane gets more than one.
+//! A caller's connections to one of a peer's ports: how each is made, and when it gets more than one.
 
 use std::io;
 use std::net::SocketAddr;
@@ -10,11 +10,11 @@ use std::time::Duration;
 use lanebreak_proto::{Addresses, Credential, Refusal};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::connection::{Connection, End, Open};
 use crate::handshake::{self, Offer};
-use crate::{Carrier, Host, Port, SLOTS, Slot, Wants};
+use crate::{Carrier, Host, PAGES, Port, SLOTS, Slot, Wants};
 
 /// TCP would take a second to repeat a lost SYN, so the next attempt does. No farther peer can be reached.
 const CONNECT_WITHIN: Duration = Duration::from_millis(500);
@@ -24,10 +24,12 @@ const MAX_CONNECTING: [usize; 2] = [64, 16];
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(4);
 /// While TLS agrees a key, it is looked for so often, and so many times.
 const LOOK_FOR_PAIR_KEY: (Duration, u32) = (Duration::from_millis(5), 200);
-/// Further slots have so many connections in all. A caller with more peers has enough flows without.
+/// The bulk lane's further slots have so many connections in all. A caller with more peers has enough flows without.
 const MAX_FURTHER: usize = 2 * (SLOTS - 1);
 /// One of those closes when it has been idle for so long. After a failure, its slot does without for as long.
 const FURTHER_RESTS: Duration = Duration::from_secs(5);
+/// A server that has refused the connection for pages is short of descriptors, and is asked again only after so long.
+const PAGES_REST: Duration = Duration::from_secs(30);
 
 /// One of a peer's ports.
 #[derive(Clone, Copy, Hash)]
@@ -109,11 +111,25 @@ impl Dialer {
         Ok(Connection::open(stream, End::Caller, addresses, inlet, &self.carrier.backlog_bytes)?)
     }
 
-    /// For as long as the tasks are kept, each further slot of a bulk port gets a connection when that is wanted.
+    /// For as long as the tasks are kept, each further slot of a bulk port gets a connection when that is wanted. That for pages
+    /// gets one at once, since it is the server that first sends by it.
     pub fn open_further_slots(&self) -> (Wants, JoinSet<()>) {
-        let wants: Wants = (self.target.port == Port::Bulk).then(Arc::default);
-        let task = |slot| Some(self.clone().keep_slot(slot, wants.clone()?));
-        (wants.clone(), JoinSet::from_iter((1..SLOTS).filter_map(task)))
+        if self.target.port == Port::Express {
+            return (None, JoinSet::from_iter([self.clone().keep_pages()]));
+        }
+        let wants = Arc::<[Notify; SLOTS]>::default();
+        (Some(wants.clone()), (1..SLOTS).map(|slot| self.clone().keep_slot(slot, wants.clone())).collect())
+    }
+
+    async fn keep_pages(self) {
+        loop {
+            let began = Instant::now();
+            if let Ok(open) = self.connect(PAGES, true).await {
+                let _in_use = self.carrier.take_up(&open, PAGES, None);
+                open.keep().await;
+            }
+            sleep_until(began + PAGES_REST).await;
+        }
     }
 
     async fn keep_slot(self, slot: Slot, wants: Arc<[Notify; SLOTS]>) {

@@ -167,7 +167,12 @@ impl Task {
         });
         let (mut kept, mut was_in_use) = (pin!(open.keep()), true);
         let is_back = tokio::select! {
-            () = &mut kept => return Outcome::Broke { was_in_use: was_in_use || open.take_use() },
+            () = &mut kept => {
+                // What has broken one lane's connection has most likely broken the other's, which would take as long to find out.
+                let bulk = self.dialer.carrier.connection_to(Port::Bulk.of(peer), 0);
+                bulk.filter(|_| self.dialer.target.port == Port::Express).inspect(|(bulk, _)| bulk.end());
+                return Outcome::Broke { was_in_use: was_in_use || open.take_use() };
+            }
             is_back = self.await_udp(&open, &mut was_in_use) => is_back,
         };
         drop(in_use);

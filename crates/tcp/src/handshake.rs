@@ -18,9 +18,9 @@ use lanebreak_proto::carrier::carried;
 use lanebreak_proto::{Credential, Key, Keys, VERSION};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::{Port, SLOTS, Slot};
+use crate::{PAGES, Port, SLOTS, Slot};
 
-/// A connection's first byte. That of the bulk lane has the slot in its low bits.
+/// A connection's first byte. The slot is added to it.
 const FOR_EXPRESS: u8 = 0x21;
 const FOR_BULK: u8 = 0x30;
 /// In place of an index, with nothing after it.
@@ -56,7 +56,7 @@ pub async fn call(
 ) -> Result<(), Failure> {
     let keys = &keys[..keys.len().min(NO_KEY.into())];
     let mut said =
-        vec![if stands_for.0 == Port::Bulk { FOR_BULK + stands_for.1 as u8 } else { FOR_EXPRESS }, VERSION];
+        vec![stands_for.1 as u8 + if stands_for.0 == Port::Bulk { FOR_BULK } else { FOR_EXPRESS }, VERSION];
     said.extend(port.to_be_bytes().into_iter().chain(number.get().to_be_bytes()).chain(nonce()));
     said.push(keys.len() as u8);
     said.extend(keys.iter().flat_map(|key| key.id.on_the_wire().to_be_bytes()));
@@ -82,6 +82,7 @@ pub async fn answer(
     let mut said = Vec::new();
     let stands_for = match hear(stream, &mut said).await? {
         [FOR_EXPRESS] => (Port::Express, 0),
+        [purpose] if purpose == FOR_EXPRESS + PAGES as u8 => (Port::Express, PAGES),
         [purpose] if usize::from(purpose ^ FOR_BULK) < SLOTS => (Port::Bulk, (purpose ^ FOR_BULK).into()),
         _ => return Err(io::ErrorKind::InvalidData.into()),
     };

@@ -35,7 +35,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock};
 use std::time::{Duration, Instant};
 
 use lanebreak_proto::carrier::{ECHO, is_carried, reject_of};
-use lanebreak_proto::{Addresses, Keys, Time, Transmit, bulk_address, partition_of};
+use lanebreak_proto::{Addresses, Keys, Priority, Time, Transmit, bulk_address, partition_of};
 use lanebreak_udp::{Batch, Socket};
 use rustc_hash::FxHashMap;
 use rustix::process::{Resource, getrlimit};
@@ -53,9 +53,11 @@ use self::thread::Thread;
 use self::unanswered::Unanswered;
 
 /// A bulk packet has one of so many slots, by the byte that picks its thread. Each slot may have its own connection, so that a large
-/// message has several threads and flows, as by UDP. A slot that has none uses the first's, which is all that the express lane has.
+/// message has several threads and flows, as by UDP. A slot that has none uses the first's.
 const SLOTS: usize = 8;
 type Slot = usize;
+/// The express lane has one further slot, so that no short call waits in a socket behind a page.
+const PAGES: Slot = 1;
 
 /// One of an endpoint's two UDP ports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -145,7 +147,7 @@ impl Carrier {
         };
         // The rest are the application's, and the listener's. Further slots only add speed, so they leave room for first ones.
         let most = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 2);
-        if self.count.load(Relaxed) >= if slot == 0 { most } else { most / 4 } {
+        if self.count.load(Relaxed) >= if slot == 0 || port == Port::Express { most } else { most / 4 } {
             static LOGGED: Seldom = Seldom::new();
             if slot == 0 {
                 LOGGED.then(|| {
@@ -188,8 +190,16 @@ impl Carrier {
             }
             return false;
         };
+        first.note_use();
+        if let Some(reader) = reader {
+            let pages = self.connection_to(transmit.to, PAGES).map(|(pages, _)| pages);
+            pages.iter().chain([&first]).for_each(|connection| connection.follow(reader));
+            let own = pages.filter(|_| transmit.priority == Priority::SCHEDULED);
+            own.unwrap_or(first).send(transmit.segment_bytes, bytes);
+            return true;
+        }
         let (segment_bytes, mut left) = (transmit.segment_bytes, bytes);
-        let slot_of = |packet| if reader.is_some() { 0 } else { partition_of(packet, SLOTS) };
+        let slot_of = |packet| partition_of(packet, SLOTS);
         while !left.is_empty() {
             let slot = slot_of(left);
             let run = left
@@ -199,10 +209,9 @@ impl Carrier {
                 .sum();
             let own = (slot > 0).then(|| self.connection_to(transmit.to, slot)).flatten();
             wants.as_ref().filter(|_| slot > 0 && own.is_none()).inspect(|wants| wants[slot].notify_one());
-            own.as_ref().map_or(&first, |(own, _)| own).send(segment_bytes, &left[..run], reader);
+            own.as_ref().map_or(&first, |(own, _)| own).send(segment_bytes, &left[..run]);
             left = &left[run..];
         }
-        first.note_use();
         true
     }
 

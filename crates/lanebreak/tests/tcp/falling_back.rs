@@ -66,6 +66,55 @@ fn a_session_goes_to_tcp_and_back_under_load_and_no_call_runs_twice() {
 }
 
 #[test]
+fn pages_go_by_a_connection_of_their_own() {
+    in_own_network(|| {
+        block(&[ALL_UDP]);
+        let (_server, caller) = pair();
+        let pages = || caller.stats().counters.pages_received;
+        eventually(|| caller.call(SERVER, "page", "").wait().is_ok() && pages() > 0);
+        // The bytes that each of the server's connections has sent, which the kernel counts.
+        let sent = || {
+            let listing = Command::new("ss").args(["-tinH", "sport", "=", ":7400"]).output().unwrap().stdout;
+            let listing = String::from_utf8(listing).unwrap();
+            let counts =
+                listing.split_whitespace().filter_map(|word| word.strip_prefix("bytes_sent:")?.parse().ok());
+            Vec::<u64>::from_iter(counts)
+        };
+        let before = pages();
+        eventually(|| caller.call(SERVER, "page", "").wait().is_ok() && pages() > before + 500);
+        let of_pages = sent().into_iter().max().unwrap();
+        assert!(of_pages > 50_000_000);
+        (0..2_000).for_each(|_| _ = call(&caller, 2_000));
+        assert!(sent().contains(&of_pages));
+    });
+}
+
+#[test]
+fn a_firewall_that_forgets_its_flows_has_both_lanes_connect_again_when_one_finds_out() {
+    in_own_network(|| {
+        block(&[ALL_UDP]);
+        let (_server, caller) = pair();
+        assert_served(&caller);
+        let ports = || {
+            let listing = Command::new("ss").args(["-tnH", "dport", "=", ":7400"]).output().unwrap().stdout;
+            let listing = String::from_utf8(listing).unwrap();
+            let open = listing.lines().filter(|line| line.starts_with("ESTAB"));
+            Vec::from_iter(
+                open.filter_map(|line| Some(line.split_once("127.0.0.3:")?.1.split_once(' ')?.0.to_owned())),
+            )
+        };
+        let forgotten = ports();
+        block(&[ALL_UDP, &format!("tcp sport {{ {} }}", forgotten.join(", "))]);
+        eventually(|| call(&caller, 100).is_ok());
+        // No long message has been tried, and no keepalive is due yet.
+        let began = Instant::now();
+        eventually(|| ports().iter().all(|port| !forgotten.contains(port)));
+        assert!(began.elapsed() < PATIENCE / 2);
+        assert_served(&caller);
+    });
+}
+
+#[test]
 fn two_endpoints_that_call_each_other_both_fall_back() {
     in_own_network(|| {
         block(&[ALL_UDP]);

@@ -34,6 +34,7 @@ fn serving(builder: Builder) -> Builder {
         });
     builder
         .handle("once", once)
+        .handle("page", Handler::inline(|_| Ok(vec![7; 200_000].into())))
         .handle("peer", Handler::inline(|request| Ok(request.peer().to_string().into())))
 }
 
