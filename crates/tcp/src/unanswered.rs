@@ -16,7 +16,7 @@ const SLOTS: usize = 256;
 const APART_MS: u32 = 40;
 /// A message's last packet needs no answer, nor has the next message's first had one yet. So two sends mean nothing.
 const SILENT_AFTER: u64 = 4;
-/// The count starts again after so long without a send.
+/// Another port may take a slot after so long without a send.
 const LAPSES_MS: u32 = 500;
 
 /// A slot is 0, or `name:28 sends:4 latest_ms:32`, in bits.
@@ -36,8 +36,8 @@ impl Unanswered {
         // Another thread's reading of the clock may be a little later than ours.
         let since_ms = (now_ms.wrapping_sub(word as u32) as i32).unsigned_abs();
         let sends = match word >> 36 {
-            holder if holder == 0 || since_ms >= LAPSES_MS => 1,
             holder if holder == name && since_ms >= APART_MS => (word >> 32 & 0xf) + 1,
+            holder if holder == 0 || since_ms >= LAPSES_MS => 1,
             _ => return false,
         };
         slot.store(

@@ -41,3 +41,12 @@ fn a_port_that_answers_does_not_hide_a_silent_one_in_its_slot() {
     });
     assert!(is_found);
 }
+
+#[test]
+fn sends_count_however_rare_they_are() {
+    let table = Unanswered::default();
+    assert_eq!(
+        [0, 700, 5_000, 60_000].map(|ms| table.on_sent(at(ms), port(7401))),
+        [false, false, false, true]
+    );
+}
