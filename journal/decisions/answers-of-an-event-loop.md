@@ -6,6 +6,9 @@ The lane's bundles did not help, since their answers left one by one.
 **Chosen.** One callback follows each batch of requests. It sends the answers that the tasks gave in their first step together, and watches only the tasks that are left.
 An answer that has waited 0.5 ms for slower handlers of its batch leaves with the next one. The code is `crates/python/lanebreak/_loop_server.py` and `crates/python/src/answers.rs`.
 
+**The endpoint gets each answer at once,** under a cork. At first the binding kept them until the callback. An independent review then showed that a handler which had returned in time lost its answer
+if the loop closed the endpoint or blocked next, as it also did in bcfcbf23. Now the close sends it, and so does the endpoint's own thread when the caller probes. The figures below are from before that change.
+
 | Rejected | Why |
 |---|---|
 | One task for many quick handlers | A handler may keep `current_task()` or set context variables, and the guide promises it a task |

@@ -30,6 +30,7 @@ use std::time::{Duration, Instant};
 
 pub use lanebreak_proto::{CallerId, HedgePolicy, RoleId, Tally as BulkCounters};
 
+pub use crate::express::Cork;
 use crate::express::dialled;
 use crate::found::{KeptRole, role_in_service};
 pub use crate::host::Host;

@@ -3,6 +3,7 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
+use lanebreak::layers::Cork;
 use lanebreak::{Payload, Responder};
 use pyo3::prelude::*;
 
@@ -15,31 +16,22 @@ const MAX_WAIT: Duration = Duration::from_micros(500);
 #[pyclass(frozen, module = "lanebreak._native")]
 pub struct Answers(ThisProcess<Mutex<Unsent>>);
 
-/// Dropping it sends them, so a loop that closes loses none.
+/// The endpoint has the answers already. So they also leave if it closes, or if the loop blocks and their callers ask.
 #[derive(Default)]
 struct Unsent {
     since: Option<Instant>,
-    answers: Vec<(Responder, Payload)>,
-}
-
-impl Drop for Unsent {
-    fn drop(&mut self) {
-        let answers = self.answers.drain(..);
-        lanebreak::together(|| {
-            answers.for_each(|(responder, response)| responder.respond_gathered(response))
-        });
-    }
+    cork: Cork,
 }
 
 impl Answers {
     /// Returns whether it is the first, so that somebody must now arrange for [`send`](Self::send).
     pub fn add(&self, responder: Responder, response: Payload) -> PyResult<bool> {
-        let (now, mut unsent) = (Instant::now(), lock(self.0.get()?));
-        unsent.answers.push((responder, response));
+        // Responding may run a buffer's `on_return`, so no lock is held.
+        let (now, mut unsent) = (Instant::now(), std::mem::take(&mut *lock(self.0.get()?)));
         let (is_first, since) = (unsent.since.is_none(), *unsent.since.get_or_insert(now));
-        drop(unsent);
-        if now > since + MAX_WAIT {
-            self.send()?;
+        unsent.cork.hold(|| responder.respond_gathered(response));
+        if now <= since + MAX_WAIT {
+            std::mem::swap(&mut unsent, &mut *lock(self.0.get()?));
         }
         Ok(is_first)
     }

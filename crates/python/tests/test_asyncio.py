@@ -5,6 +5,7 @@ import gc
 import os
 import random
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support import can_resize, counted, eventually, pattern
@@ -160,3 +161,24 @@ def test_an_event_loop_that_polls_busily_still_runs_its_timers(either_peer):
                 await asyncio.sleep(0.001)
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("then", ["closes", "blocks"])
+def test_a_handler_that_has_returned_is_answered_whatever_its_loop_does_next(client, then):
+    async def main(pool):
+        has_run = asyncio.Event()
+
+        async def wake(_):
+            await asyncio.sleep(0)
+            has_run.set()
+            return b"done"
+
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0", {"wake": wake}) as server:
+            call = pool.submit(client.call, server.address, "wake")
+            await has_run.wait()
+            if then == "blocks":
+                call.exception()
+        return call.result()
+
+    with ThreadPoolExecutor() as pool:
+        assert asyncio.run(main(pool)) == b"done"

@@ -12,16 +12,35 @@ thread_local! {
 /// Runs `work`, and only then sends the calls and answers that it has made on this thread. Those for one peer share their
 /// packets, which costs both ends much less. `work` must not wait for any of them.
 pub fn together<T>(work: impl FnOnce() -> T) -> T {
-    struct Uncork(Option<Vec<Partition>>);
+    Cork::default().hold(work)
+}
 
-    impl Drop for Uncork {
-        fn drop(&mut self) {
-            swap(self.0.take()).iter().flatten().for_each(Partition::flush);
+/// Like [`together`], for work that is done in several pieces. Dropping it sends what they have made. That may leave sooner, with
+/// any other pass of its endpoint, as when a caller asks after an answer or the endpoint closes.
+#[derive(Default)]
+pub struct Cork(Vec<Partition>);
+
+impl Cork {
+    /// Runs `work`, and keeps the calls and answers that it makes on this thread.
+    pub fn hold<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        struct Restore<'a>(&'a mut Cork, Option<Vec<Partition>>);
+
+        impl Drop for Restore<'_> {
+            fn drop(&mut self) {
+                self.0.0 = swap(self.1.take()).unwrap_or_default();
+            }
         }
-    }
 
-    let _uncork = Uncork(swap(Some(Vec::new())));
-    work()
+        let outer = swap(Some(std::mem::take(&mut self.0)));
+        let _restore = Restore(self, outer);
+        work()
+    }
+}
+
+impl Drop for Cork {
+    fn drop(&mut self) {
+        self.0.iter().for_each(Partition::flush);
+    }
 }
 
 /// A thread that is exiting has lost its variable, and so sends at once.
