@@ -77,6 +77,5 @@ In one simulated `incast` the new lane's flood P99 is also higher, 1,962 us for 
 
 ## What is missing
 
-- **Pulls have no backpressure.** A simulated caller that lacks the cores for a flood of pulled pages fails 39,878 calls, where the old lane fails none. The cure is to be the credit that a pull's request carries.
-- **A lone response of 8 to 40 KB takes a round trip more** than on the old lane, which invited it. The same credit cures that.
+- Pulls had no backpressure, and a lone response of 8 to 40 KB took a round trip more than on the old lane. [Pages](pages.md) cured both.
 - A step with a push may be shed in part, as on the old lane.

@@ -110,6 +110,8 @@ Those are the inputs of the caller's gates. Explicit credit, the rival, would be
 
 ## Pages
 
+This was the sketch. [What was built](pages.md) has no channels or packet kinds of its own, and no leases.
+
 A page is a message of up to about 4 MB whose chunks travel in a channel, in a packet kind of their own. Indexes 8 to 15 are for pages, so no step queues behind one, and they need no further session or port.
 A pull's `credit` is its first grant. GRANT gives more, many to a packet, and names a range, so it also repairs. LEASE lets pushes leave unasked. Its limit counts all bytes so far and its time is on the server's clock, so a lost or late one does no harm. All three come from the bulk lane's scheduler.
 

@@ -1,5 +1,6 @@
 //! Long messages that travel in their calls' channels, as pages (section E).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -296,5 +297,47 @@ fn a_call_that_is_cancelled_or_loses_its_server_amid_its_page_ends_truly_and_fre
         network.run(MS);
         assert_eq!(network.hosts[1].express.unfinished_requests(), 0);
         network.assert_nothing_is_left();
+    }
+}
+
+/// P22. The first round of each takes the bulk lane, and the second comes as pages.
+#[test]
+fn a_server_that_lends_from_a_bounded_pool_gets_each_response_back_while_other_calls_wait_for_it() {
+    struct Lent(Bytes, #[expect(dead_code)] Arc<()>);
+    impl AsRef<[u8]> for Lent {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+    for (pool, calls, is_step) in [(1, 8, true), (4, 12, true), (4, 12, false), (16, 100, true)] {
+        let (mut network, lent) = (Network::new(2), Arc::new(()));
+        for _ in 0..2 {
+            let end = network.now + 200 * MS;
+            let new = |network: &Network| network.new_call(1, HOLD, payload(1));
+            let calls = match is_step {
+                true => network.start_step(0, (0..calls).map(|_| new(&network)).collect()),
+                false => Vec::from_iter((0..calls).map(|_| {
+                    network.run(100 * US);
+                    network.start(0, new(&network)).0
+                })),
+            };
+            while !calls.iter().all(|&call| network.has_ended(call)) {
+                assert!(network.now < end, "a pool of {pool} is stuck");
+                while Arc::strong_count(&lent) <= pool
+                    && let Some((_, request)) = network.executed.pop()
+                {
+                    let response = Bytes::from_owner(Lent(payload(PAGE), lent.clone()));
+                    network.hosts[1].express.answer(
+                        network.now,
+                        request.id,
+                        Answer::Response(response.into()),
+                    );
+                }
+                network.run(100 * US);
+            }
+            assert!(calls.iter().all(|&call| network.finish(call) == Ok(payload(PAGE))));
+            network.run(200 * MS);
+        }
+        assert!(counters(&network).pages_received > 0);
     }
 }

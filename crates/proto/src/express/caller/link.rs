@@ -58,6 +58,8 @@ pub struct Link {
     unacknowledged: (Ranges, usize),
     /// How many long responses have come since the last ack.
     long_responses: usize,
+    /// The latest floor that a new bundle or an ack has carried.
+    told: Seq,
 }
 
 /// What is left of a [`Link`] whose peer [sleeps](super::sleepers).
@@ -130,6 +132,7 @@ impl Link {
             open: VecDeque::with_capacity(1),
             unacknowledged,
             long_responses: 0,
+            told: Seq(0),
         }
     }
 
@@ -157,7 +160,7 @@ impl Link {
     pub fn number(&mut self, bundle: BundleKey, calls: usize) -> Seq {
         let first = self.next;
         self.open.push_back((first, bundle));
-        self.next = Seq(first.0 + calls as u64);
+        (self.next, self.told) = (Seq(first.0 + calls as u64), self.floor());
         first
     }
 
@@ -219,14 +222,29 @@ impl Link {
         }
         *count += calls;
         if may_still_run || *count >= ACK_AFTER_CALLS {
-            for range in std::mem::take(&mut self.unacknowledged).0.iter() {
-                let ack = Frame {
-                    first: Seq(range.start),
-                    mask: Mask::NONE,
-                    says: Says::Ack { end: Seq(range.end) },
-                };
-                outbox.say(self.channel.id, Priority::TOP, ack);
-            }
+            self.tell(outbox);
+        }
+    }
+
+    /// Whether the server may not know that the bundle which began at `first` has ended.
+    pub fn is_untold(&self, first: Seq) -> bool {
+        first >= self.told
+            && (first < self.floor() || self.unacknowledged.0.iter().any(|it| it.contains(&first.0)))
+    }
+
+    /// Tells the server of every bundle that has ended.
+    pub fn tell(&mut self, outbox: &mut Outbox) {
+        let (floor, (mut ended, _)) = (self.floor(), std::mem::take(&mut self.unacknowledged));
+        if std::mem::replace(&mut self.told, floor) < floor {
+            ended.insert(0..floor.0);
+        }
+        for range in ended.iter() {
+            let says = Says::Ack { end: Seq(range.end) };
+            outbox.say(
+                self.channel.id,
+                Priority::TOP,
+                Frame { first: Seq(range.start), mask: Mask::NONE, says },
+            );
         }
     }
 

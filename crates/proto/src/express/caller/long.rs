@@ -22,6 +22,7 @@ use crate::express::NewCall;
 use crate::express::block::{Extent, long_request, put_request, requests};
 use crate::express::caller::rto::Rto;
 use crate::express::channel::Channel;
+use crate::express::outbox::Outbox;
 use crate::express::outbox::orders::{Orders, layout};
 use crate::express::page::{PROMPT, Shard};
 use crate::failure::{Failure, Fault, Refusal};
@@ -57,6 +58,8 @@ pub struct Long {
     received: Mask,
     /// Those of them that its channel has counted.
     counted: Mask,
+    /// Those of them that their server has been told of.
+    told: Mask,
 }
 
 struct Push {
@@ -96,6 +99,14 @@ impl Long {
     pub fn on_received(&mut self, index: usize) {
         self.receiving.iter_mut().for_each(|(calls, _)| *calls -= Mask::of(index));
         self.received |= Mask::of(index);
+    }
+
+    /// Tells the server of the responses that have come, if it has not been told. The bundle's calls start at `first`.
+    pub fn acknowledge(&mut self, (channel, first): (&Channel, Seq), outbox: &mut Outbox) {
+        if std::mem::replace(&mut self.told, self.received) != self.received {
+            let ack = Frame { first, mask: self.received, says: Says::Ack { end: first } };
+            outbox.say(channel.id, Priority::TOP, ack);
+        }
     }
 
     /// Whether pages may be written to all of its buffers.
@@ -359,7 +370,7 @@ impl<T> Caller<T> {
             _ => Err(Fault::ResponseRefused),
         };
         bundle.end_call(index, result.map_err(Failure::Executed), &mut self.calls, &mut self.counters);
-        self.free_if_ended(key, false);
+        self.on_long_response(now, key);
     }
 
     fn drop_report(&mut self, report: Report) {
@@ -473,6 +484,7 @@ impl<T> Caller<T> {
             if is_due && !done.is_empty() && !bundle.open.is_empty() {
                 let ack = Frame { first: flight.first, mask: done, says: Says::Ack { end: flight.first } };
                 self.outbox.say(link.channel.id, Priority::TOP, ack);
+                long.told = long.received;
             }
         }
         self.pulls.recount((bundle.peer, &mut long.claim), (bundle.open, receiving));

@@ -133,7 +133,7 @@ impl<T> Caller<T> {
         );
         self.counters.pages_received += 1;
         bundle.end_call(index, Ok(page.finish()), &mut self.calls, &mut self.counters);
-        self.free_if_ended(key, false);
+        self.on_long_response(now, key);
     }
 
     /// Gives a bundle's pages what the window allows. Returns whether they want no more.

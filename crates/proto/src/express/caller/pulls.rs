@@ -18,6 +18,7 @@ use smallvec::SmallVec;
 use super::Caller;
 use super::bundle::{Bundle, BundleKey, Class, PeerKey};
 use super::congestion::Slots;
+use super::receipts::Receipt;
 use crate::MAX_TIMEOUT;
 use crate::express::page::{Arriving, BACKLOG_AFTER, DELAY_PER_BYTE, LAPSES_AFTER, NEAR, Paging, Window};
 use crate::express::{Read, SHED};
@@ -37,6 +38,7 @@ pub struct Pulls {
     pub window: Window,
     /// For the pages of calls that have no buffer.
     pub memory: Box<dyn Memory>,
+    pub receipts: VecDeque<Receipt>,
     /// The bundles that wait to leave or for further credit. The first is the next. Some may have ended.
     waiting: BTreeSet<(Time, BundleKey, PeerKey)>,
     /// The same by when they came, unless pulls are held. Some may no longer wait.
@@ -145,6 +147,7 @@ impl Default for Pulls {
         Self {
             window,
             memory,
+            receipts: VecDeque::new(),
             waiting,
             entered,
             peers,
@@ -231,12 +234,13 @@ impl Pulls {
 
     #[inline]
     pub fn poll_timeout(&self) -> Time {
+        let receipt = self.receipts.front().map_or(Time::NEVER, |it| it.due);
         if self.waiting.is_empty() {
-            return Time::NEVER;
+            return receipt;
         }
         let due =
             |queue: &VecDeque<(Time, _)>, after| queue.front().map_or(Time::NEVER, |&(at, _)| at + after);
-        due(&self.asked, LAPSES_AFTER).min(due(&self.entered, BACKLOG_AFTER))
+        due(&self.asked, LAPSES_AFTER).min(due(&self.entered, BACKLOG_AFTER)).min(receipt)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -320,6 +324,9 @@ impl<T> Caller<T> {
     /// Gives the waiting bundles what there is room for, and sheds those that would hardly end in time.
     #[inline]
     pub(super) fn release_pulls(&mut self, now: Time, read: Read) {
+        if !self.pulls.receipts.is_empty() {
+            self.send_receipts(now);
+        }
         if !self.pulls.asked.is_empty() || !self.pulls.waiting.is_empty() {
             self.review_pulls(now, read);
         }
