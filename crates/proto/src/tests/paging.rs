@@ -341,3 +341,19 @@ fn a_server_that_lends_from_a_bounded_pool_gets_each_response_back_while_other_c
         assert!(counters(&network).pages_received > 0);
     }
 }
+
+/// Rule E4. A window takes the link for 50 ms or more, so its credit lapses.
+#[test]
+fn pages_on_a_very_slow_link_are_not_sent_twice_for_long() {
+    let mut network = network_that_expects(1, 1_000_000);
+    network.port_rate = Rate::from_gbps(0.01);
+    let mut in_pages = Vec::new();
+    for _ in 0..10 {
+        let before = counters(&network).page_bytes_received;
+        pull_all(&mut network, &[1_000_000], Duration::ZERO);
+        in_pages.push(counters(&network).page_bytes_received - before);
+        network.run(500 * MS);
+    }
+    assert!(in_pages[0] > 0 && in_pages[1..].iter().all(|&bytes| bytes <= 64 << 10), "{in_pages:?}");
+    assert!(in_pages[1..].contains(&0), "{in_pages:?}");
+}

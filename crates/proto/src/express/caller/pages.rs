@@ -27,9 +27,15 @@ impl<T> Caller<T> {
         (place, echo, data): (Place, Option<Echo>, &[u8]),
     ) -> Result<(), Dropped> {
         let index = call.indexes().next().filter(|_| call.len() == 1).ok_or(Dropped::Malformed)?;
-        let Some(key) = self.peers.all[peer].link.as_ref().and_then(|link| link.find(first)) else {
-            return Ok(());
-        };
+        let Some(link) = &self.peers.all[peer].link else { return Ok(()) };
+        // Bytes tell of the path even if their page has gone. A bare chunk tells nothing.
+        if let Some(echo) = echo.filter(|_| !data.is_empty()) {
+            let asked_at = echo.stamp.before(now);
+            let delay = (arrived_at - asked_at)
+                .saturating_sub(echo.waited + echo.held + link.channel.path_round_trip());
+            self.peers.directory.intake.rest(self.pulls.window.on_delay(now, asked_at, delay));
+        }
+        let Some(key) = link.find(first) else { return Ok(()) };
         let has_page = self.bundles[key].long.as_mut().is_some_and(|long| long.claim.page(index).is_some());
         let is_first = !has_page && self.begin_page(now, key, (index, place.length), data.is_empty())?;
         let Some(Bundle { stage: Stage::Sent(flight), long: Some(long), .. }) = self.bundles.get_mut(key)
@@ -108,11 +114,8 @@ impl<T> Caller<T> {
         link.session.take_echo(now, (asked_at, arrived_at), &echo);
         (link.pulls.have_lapsed, link.pulls.are_slow) = (false, echo.served > PROMPT);
         bundle.timing.served = bundle.timing.served.max(echo.waited + echo.served);
-        let on_the_way = (arrived_at - asked_at).saturating_sub(echo.waited + echo.held);
-        let delay = on_the_way.saturating_sub(link.channel.path_round_trip());
         let heard = Heard { echo, waited: now - arrived_at, left_at: flight.left_at };
         let earning = flight.earning(asked_at, link.pace.lost_at);
-        self.peers.directory.intake.rest(self.pulls.window.on_delay(now, asked_at, delay));
         self.learn(now, key, (heard, path), earning);
         if !whole.is_empty() {
             self.sample_gates(now, key, heard, whole);

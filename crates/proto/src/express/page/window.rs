@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::SEND_BYTES;
+use super::{LAPSES_AFTER, SEND_BYTES};
 use crate::units::Time;
 
 const FIRST_BYTES: usize = 2 * SEND_BYTES;
@@ -83,6 +83,11 @@ impl Window {
     /// Takes the `delay` in the network of a grant that left at `asked_at`. If pages are to rest, returns until when.
     pub fn on_delay(&mut self, now: Time, asked_at: Time, delay: Duration) -> Option<Time> {
         (asked_at >= self.cut_at).then_some(())?;
+        // The bulk lane takes over a page that is so late, and sends its bytes again. No round would ever be whole.
+        if delay > LAPSES_AFTER {
+            self.cut(now, SEND_BYTES);
+            return Some(self.fail(now));
+        }
         let Round { began, samples: [all, over, far_over], was_full } = &mut self.round;
         (*all, *over, *far_over) =
             (*all + 1, *over + u32::from(delay > TARGET), *far_over + u32::from(delay > MOST_DELAY));
@@ -109,12 +114,14 @@ impl Window {
     fn on_bad_round(&mut self, now: Time) -> Option<Time> {
         self.bad_rounds += u8::from(self.bytes == SEND_BYTES);
         self.cut(now, self.bytes / 2);
-        (self.bad_rounds == BAD_ROUNDS).then(|| {
-            let doublings =
-                if std::mem::take(&mut self.good_rounds) >= GOOD_ROUNDS { 0 } else { self.failures };
-            (self.bad_rounds, self.failures) = (0, MAX_DOUBLINGS.min(doublings + 1));
-            now + REST * (1 << doublings)
-        })
+        (self.bad_rounds == BAD_ROUNDS).then(|| self.fail(now))
+    }
+
+    /// Returns until when pages are to rest.
+    fn fail(&mut self, now: Time) -> Time {
+        let doublings = if std::mem::take(&mut self.good_rounds) >= GOOD_ROUNDS { 0 } else { self.failures };
+        (self.bad_rounds, self.failures) = (0, MAX_DOUBLINGS.min(doublings + 1));
+        now + REST * (1 << doublings)
     }
 
     fn cut(&mut self, now: Time, bytes: usize) {
