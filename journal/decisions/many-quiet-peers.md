@@ -61,3 +61,8 @@ Eight endpoints among 19,200 have 153,600 flows, since both ends of a pair call 
 
 Going back every 10 s would delay a third of the calls to a peer whose first path is dead, by calculation. So after a failure it stays for 100 s, and then for 1,000.
 Not counted: long messages' flows, timeouts of late threads, and an outage, in which each pair with a call may try all seven other paths. No real kernel's table was read.
+
+## Are the batches of hellos the cause of the slower return?
+
+One build was compared with and without them, on a host whose cores were often taken away. That settled nothing. Without them the server was back in 2,763, 1,812 and 2,494 ms, and 3,340, 47 and 97 calls failed.
+With them it was back in 4,409, 2,123 and 1,394 ms, and **70,690**, 439 and 0 failed. Only the last of those runs had a fairly quiet host. So the return is slow either way, and on late cores it can collapse.
