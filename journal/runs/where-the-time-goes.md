@@ -49,6 +49,8 @@ Tracing adds about 100 us to a typical step, and 250 to the P99. These are the s
 | from the last read until the task resumes | 66; 68; 74 | 299; 248; 441 | under 2%; 213 |
 | **All** | 754; 699; 748 | 3,703; 2,039; 1,860 | 5,219; 4,587 |
 
+The row *asleep* is largely the script's error. It matched answers to steps by size, and so sometimes took a later step's. That time belongs to the last row of the caller. It now matches them by order.
+
 Nothing touches a disk. A typical step computes for about half of its time, sends for a tenth, is in the network for a tenth, and waits for cores for a quarter.
 During a wave the caller's bulk threads use 1.75 cores and its workers 0.8. The servers' use 2.1 and 1.4 between them. So no host is short of cores.
 
