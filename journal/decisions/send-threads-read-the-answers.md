@@ -66,6 +66,7 @@ Runs of `figures ROW --quick` in turn, before (d8027b8f) and with f0f8e4f6, whos
 
 The gain of `default` lies within the earlier range, though the drawn switches show it clearly. **It costs processor time:** a quiet step of `default` took 1,790 us over all hosts, for 1,610.
 **And it doubled the hot host's P99.** So a send thread now polls only while the load needs at most three calling partitions.
+By our estimate the main job needs two and the hot host five or more. **That limit has not been timed**: `mesh hot` and `figures default` should confirm it.
 
 ## What stands in the way
 

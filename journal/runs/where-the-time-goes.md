@@ -107,3 +107,7 @@ Whole, Ends and Once held in every run of Lanebreak. Among 200 servers `tcp-care
 2. **The new lane resends far more.** In the main job it resent 1,605, 1,045 and 1,235 times for 49, 26 and 37 lost packets. bcfcbf23 resent 41, 87 and 24 times. Among 200 servers it was 5,586 for 105.
 3. **A wave that cannot fit delivers less than would fit.** Two seconds of this link carry about 13 shards of 16 MB. Lanebreak delivered 6 to 8, and bcfcbf23 4 to 13.
 4. **A pushing caller overruns its own tunnel.** 40,155 chunks of about 280,000 were lost.
+
+## What followed
+
+[Send threads now read the answers](../decisions/send-threads-read-the-answers.md), which brought the one machine's P99 to 1,200 us, or 0.40 of TCP's. That entry says what stands in the way of 0.33. The traced tables have not been made again since.
