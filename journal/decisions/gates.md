@@ -3,11 +3,13 @@
 **The problem.** The new lane sent every step as it came. A mesh of 48 processes on three cores then finished almost nothing at twice its capacity, and simulated ports left 1.5 million calls *unknown*.
 The old lane has three rules for this, R6, R7 and R9, and still cannot see a handler's queue. [The figures](../runs/overload-on-the-new-lane.md) of what was chosen are apart.
 
+**The network has since gone [back to congestion windows](windows-beside-gates.md).** The gates now take only waits for processors, as rule R9 says. What follows is how they were first built.
+
 **Chosen.** One kind of gate for a server's processor, the caller's own and the network. The code is `gate.rs` (the policy), `samples.rs` and `admission.rs`, in `crates/proto/src/express/bundles/caller/`.
 
 ## The rules
 
-These replace R6, R7 and R9 when the new lane becomes the default. All are *policy*.
+These are the rules as they then were. All are *policy*.
 
 **R6. Gates** limit the open calls. Each peer has one, and all peers share one more. A server's stated wait (`waited + queued`) counts against its own gate, less the time for which earlier calls of the same bundle ran.
 An answer's wait in the caller's socket counts against the shared gate. The network's delay and losses (W10) count against a peer's gate if it has over a sixth of the open calls. All of a quieter peer's signs count against the shared gate.
@@ -98,10 +100,9 @@ These gained too little, and went: slower retries at a shut gate; a second peer 
 
 ## What is left
 
-- **The gates still fail loads that fit, where the old lane does not.** The worst is a mesh whose uplinks are nearly full and have shallow buffers, after an outage. The old lane aims at 2 ms of queue after an overflow, and the gate waits for loss.
-- **A delay or loss that is others' can still shut a gate for good:** a TCP neighbour's queue of 400 ms, 250 ms of jitter each way, or 25% of loss amid jitter. Once an overload is wrongly proven the allowance is gone, so the limit never grows back. The old lane keeps a window's *usual rate*, which is the next thing to try.
-- **One gate serves all of a peer's methods.** So a backlog at a slow handler holds back and sheds the calls to a quick one, which the old lane does not. An independent review found that. A gate for each method that has stated a wait would cure it.
+- **The gates failed loads that fit in the network**, where the old lane did not: a mesh whose uplinks are nearly full, a TCP neighbour's queue of 400 ms, 250 ms of jitter, or 25% of loss amid jitter. [The windows](windows-beside-gates.md) have mended that.
+- **One gate served all of a peer's methods.** So a backlog at a slow handler held back the calls to a quick one. An independent review found that, and [it is mended](slow-and-quick-methods.md).
 - **Loss with no queue begins no limit below 60%.** So an overload at a policer leaves calls unknown. Held packets look the same, and a load that fits comes first.
 - **Overloaded uplinks.** Quiet peers each need a handshake, which no gate counts. With the calls declared idempotent, one seed's goodput rose from 0.029 to 0.039 Gbit/s, where the old lane has 0.069.
-- **A backlog in front of the lane is no sign.** The old R9 counted a call's wait for its first pass. No gate does, so under a quota the backlog can stay in the runtime's queue.
+- **A backlog in front of the lane is no sign.** The old R9 counted a call's wait for its first pass. No gate does. `lateness.rs` now proves an overload by it.
 - **A refused step is still built first:** its slots and its calls. Only the lock and the pass are spared.

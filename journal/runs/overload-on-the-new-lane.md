@@ -1,6 +1,6 @@
 # Overload on the new lane
 
-What [the gates](../decisions/gates.md) do. **They cure a server that is short of processor time, half cure the mesh, and are worse than the old lane in the network.**
+What [the gates](../decisions/gates.md) do. **They cure a server that is short of processor time, half cure the mesh, and are worse than the old lane in the network.** The network has since gone [back to windows](windows-on-the-new-lane.md).
 
 ## Real processes
 

@@ -32,7 +32,6 @@ fn a_peer_that_never_sends_a_welcome_holds_up_neither_its_step_nor_later_ones() 
     network.assert_nothing_is_left();
 }
 
-/// Rule W9.
 #[test]
 fn a_queue_adds_only_its_own_length_to_a_call() {
     let mut network = warm(2);
