@@ -28,6 +28,8 @@ dc95b1d0 has a switch for most, as numbers in `LB_X`.
 | It probes only suspects | Its own losses silence the others | `recovery/shallow-800`: 1,882 failed | 1,182 |
 | It tests no path for one ignored bundle | The same | The same: 1,855 | 1,182 |
 | A peer that was lately slow is not clear of the bottleneck | When a deep queue drains, all peers seem quick, and the whole backlog passes | A port of 1 s: 3,340 unknown | under 1,000 |
+| A bundle that has waited behind an overflow is shed if no repair would fit its time | Steps pass a silent peer's queue, and their bundles then left at their last moment | `latecomers`: 2,719 to 5,421 unknown | 343 to 612 |
+| A retry that is put off is looked at again within 40 ms | The timeout was long only for a moment | A burst of 14,000 calls: stalls of up to 1,011 ms | 847 ms |
 | A server times a round trip from its welcome | A caller's first round trip includes the wait behind other hellos, so the first grants were too large | `neighbours`: 5,074 to 9,944 drops | 0 |
 | A step's calls to a throttled peer wait apart | See below | One host with a quota: 95,744 to 97,428 failed | 36,077 to 53,256 |
 
@@ -55,6 +57,7 @@ A server that is only overloaded answers steadily, and its steps stay whole.
 | An overflow needs at most five losses | A neighbour's deep queue then shed 1,600 to 1,727 calls. A quarter of the root still shed 1,989 on one seed in six, and half of it left 1,658 unknown at the uplink |
 | Spare handshakes whenever the window is congested, though no step waits | `relapse` failed 617 calls for 989, but restarts without watermarks cost 285 calls, where 30 are allowed |
 | A hello's retry needs room in the shared window | Better on two loads of `recovery`, and worse on two others and a mesh |
+| A retry that has long waited for the budget keeps its path | It did not cure the stalls of a burst, which had another cause |
 | Welcomes earn tokens for the probes' budget; retries get six more slots | Both worse on most of those loads |
 | A bundle gives up its slots whenever it waits for a welcome | Behind a long queue every session is stale, so the whole backlog was admitted: 2,724 unknown. It now does only if its peer has been silent |
 

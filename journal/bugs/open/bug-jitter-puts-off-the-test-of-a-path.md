@@ -4,7 +4,7 @@ Found as: the audit's scenes `mtu` and `marks`, [seed 9701](../../runs/the-third
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: If a hop begins to drop marked or large packets while the path has milliseconds of jitter, as on busy cores, the calls of a busy caller can take about 0.9 s. With 30 ms of jitter, some can fail.
+Users see: If a hop begins to drop marked or large packets while the path has 30 ms of jitter, the calls of a busy caller can take about a second.
 
 ## Cause
 
@@ -13,14 +13,16 @@ This was traced on the virtual network. That it caused the audit's waits of 513 
 
 ## What was tried
 
-For a while only a round trip that was 110 ms above the least counted as congestion (f6ba0484). The slowest call then took up to 238 ms amid 3 ms of jitter, 319 ms amid 10 ms and 795 ms amid 30 ms. That rule does not see a full shallow buffer, and went when the congestion windows came back.
-The wait was added on purpose, since [tests of paths had filled a congested switch](../../decisions/callers-open-every-flow.md). A cure must tell jitter from a queue.
+Congestion now explains a wait only if the queue is twice the ambient one, and a cut for losses that turn up is undone. With a call every 0.5 ms the slowest takes under 500 ms amid 3 and 10 ms of jitter, and up to about a second amid 30 ms. None fails.
+The table below is of the lane before.
+
+Nothing else was built. The wait was added on purpose, since [tests of paths had filled a congested switch](../../decisions/callers-open-every-flow.md). A cure must tell jitter from a queue.
 
 ## Test
 
-`jitter_does_not_hide_that_a_hop_drops_large_or_marked_packets`, in `crates/proto/src/tests/jitter.rs`. Its jitter also reorders packets.
+`thirty_milliseconds_of_jitter_do_not_hide_it_either`, in `crates/proto/src/tests/jitter.rs`. Its jitter also reorders packets.
 
-    cargo test -p lanebreak-proto --lib jitter_does_not_hide
+    cargo test -p lanebreak-proto --lib jitter::
 
 Lone calls did not show the bug: the caller must be busy. This is the slowest call on each of six seeds, in milliseconds:
 

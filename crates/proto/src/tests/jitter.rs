@@ -38,6 +38,12 @@ fn jitter_does_not_hide_that_a_hop_drops_large_or_marked_packets() {
     for (is_dropped, jitter_us) in [(LARGE, 3_000), (MARKED, 10_000)] {
         assert!(longest_call(is_dropped, 0, 0) < 500 * MS, "with no jitter");
         let longest = (0..3).map(|seed| longest_call(is_dropped, jitter_us, seed)).max().unwrap();
-        expect_excess("bug-jitter-puts-off-the-test-of-a-path", "for a call", longest, 500 * MS..=1_200 * MS);
+        assert!(longest < 500 * MS, "{longest:?}");
     }
+}
+
+#[test]
+fn thirty_milliseconds_of_jitter_do_not_hide_it_either() {
+    let longest = (0..4).map(|seed| longest_call(LARGE, 30_000, seed)).max().unwrap();
+    expect_excess("bug-jitter-puts-off-the-test-of-a-path", "for a call", longest, 500 * MS..=1_200 * MS);
 }

@@ -9,6 +9,7 @@ use super::link::Link;
 use super::monitor::TICK;
 use super::pages::grant;
 use super::sleepers::sleeps_at;
+use crate::express::SHED;
 use crate::failure::{Failure, Refusal};
 use crate::units::{Seq, Time};
 
@@ -56,6 +57,10 @@ impl<T> Caller<T> {
             if (!has_session || !silence.length.is_zero())
                 && self.refuse_early(now, key, (has_session, silence))
             {
+                return false;
+            }
+            if has_session && self.is_too_late(now, key) {
+                self.fail(key, self.bundles[key].open, &SHED);
                 return false;
             }
             let Some(slots) = self.slots_to_leave(now, key, has_session) else {

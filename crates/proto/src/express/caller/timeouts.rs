@@ -81,7 +81,8 @@ impl<T> Caller<T> {
         // Its answer may lie in our own socket.
         let due = flight.probe_at(&self.rto, link, *class) + self.socket_wait;
         if now < due {
-            self.timers.advance(Timer::Bundle(key), &mut self.bundles[key].due, due);
+            // A long timeout may fall long before it has passed.
+            self.timers.advance(Timer::Bundle(key), &mut self.bundles[key].due, due.min(now + MAX_BACKOFF));
             return false;
         }
         let (peer, is_ignored, tried_at, age) =

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Caller;
-use super::bundle::{BundleKey, PeerKey, Stage};
+use super::bundle::{Bundle, BundleKey, PeerKey, Stage};
 use super::congestion::{Controller, HELD_AFTER, Sample, Slots, Standing};
 use super::gate::seconds;
 use super::handshake;
@@ -193,6 +193,16 @@ impl<T> Caller<T> {
             return None;
         }
         Some(Slots { own, shared: if bypasses { 0 } else { calls }, standing: Standing::Out })
+    }
+
+    /// Whether a bundle that has had to wait would hardly get through its peer's congestion in the time that is left.
+    #[inline]
+    pub(super) fn is_too_late(&self, now: Time, key: BundleKey) -> bool {
+        let Bundle { class, peer, due, .. } = &self.bundles[key];
+        let window = &self.peers.all[*peer].window.window;
+        *due != Time::NEVER
+            && window.overflows(now)
+            && class.deadline - now < window.time_needed(now, class.timeout)
     }
 
     /// Has a bundle that waits for a welcome give up its slots, so that a dead peer holds up no other. But behind a long queue a session

@@ -71,9 +71,7 @@ pub struct Estimate {
     usual_span: f32,
     /// The part of the latest round trip that has built up smoothly.
     pub filled: f32,
-    latest_rtt: f32,
-    /// The lesser of the latest two round trips. One held packet can be all of the recent mean, if answers are rare.
-    pub steady_rtt: f32,
+    pub latest_rtt: f32,
     /// When answers last began again, after none for [`RECENT_TIME`].
     resumed_at: Time,
 }
@@ -98,7 +96,6 @@ impl Estimate {
         let nearest = *self.nearest.insert(self.nearest.map_or(least_rtt, |it| it.min(least_rtt)));
         self.path = if sample.is_new { nearest } else { least_rtt };
         self.samples += sample.calls;
-        self.steady_rtt = rtt.min(self.latest_rtt);
         let rise = rtt - std::mem::replace(&mut self.latest_rtt, rtt);
         if rise < SMOOTH_RISE {
             self.filled = (self.filled + rise).max(0.0);
@@ -193,6 +190,10 @@ impl Estimate {
     /// When the last answer came.
     pub fn heard_at(&self) -> Time {
         self.rate.at
+    }
+
+    pub fn is_fresh(&self, now: Time) -> bool {
+        self.silence(now).max(self.gap) < RECENT_TIME
     }
 
     /// How long ago the last answer came.

@@ -208,7 +208,7 @@ impl Window {
     pub fn close_if_full(&mut self, now: Time) {
         if !self.has_room_for_step() && now >= self.batch.0 && !self.overflows(now) {
             let gap =
-                (self.estimate.queue.min(self.estimate.steady_rtt) / BATCHES_PER_QUEUE).min(MAX_BATCH_GAP);
+                (self.estimate.queue.min(self.estimate.latest_rtt) / BATCHES_PER_QUEUE).min(MAX_BATCH_GAP);
             self.batch = (now + Duration::from_secs_f32(gap), self.used + self.reserved);
         }
     }
@@ -236,10 +236,11 @@ impl Window {
     /// How long before its deadline a step must pass, to be likely to be answered. It leaves time for a repair too, and more of it
     /// after an overflow.
     pub fn time_needed(&self, now: Time, timeout: Duration) -> Duration {
-        let [rtt, held] = [self.estimate.rtt.min(self.estimate.steady_rtt), self.estimate.held]
-            .map(Duration::from_secs_f32);
+        let [rtt, held] = [self.estimate.rtt, self.estimate.held].map(Duration::from_secs_f32);
         let most = timeout / if now < self.tight_until { TRIPS_NEEDED } else { 2 * TRIPS_NEEDED };
-        (TRIPS_NEEDED * rtt.max(held)).min(most).max((rtt + rtt / 4).min(timeout / 2))
+        // A round trip that no answer has lately borne out may be that of one held packet.
+        let trip = if self.estimate.is_fresh(now) { rtt + rtt / 4 } else { Duration::ZERO };
+        (TRIPS_NEEDED * rtt.max(held)).min(most).max(trip.min(timeout / 2))
     }
 
     /// Undoes the cuts, whose signals have turned out to be spurious, as in RFC 4015.
