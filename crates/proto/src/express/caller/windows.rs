@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::Caller;
 use super::bundle::{Bundle, BundleKey, PeerKey, Stage};
-use super::congestion::{Controller, HELD_AFTER, Sample, Slots, Standing};
+use super::congestion::{Controller, HELD_AFTER, PeerWindow, Sample, Slots, Standing};
 use super::gate::seconds;
 use super::handshake;
 use super::peers::Peer;
@@ -55,6 +55,8 @@ pub struct PathState {
     timed_at: Time,
     /// Bundles whose steps have started wait for room in the peer's own window.
     is_blocked: bool,
+    /// When they last did while the peer was faulty.
+    passed_at: Time,
 }
 
 impl PathState {
@@ -179,7 +181,9 @@ impl<T> Caller<T> {
         let has_had_turn =
             bundle.slots.standing == Standing::Greeting && peer.window.window.used < CALLS_PER_HELLO;
         if own > 0 && has_session && !peer.window.window.has_room() {
-            self.peers.all[bundle.peer].path.is_blocked = true;
+            let passed_at = if self.is_faulty(now, peer) { now } else { peer.path.passed_at };
+            let path = &mut self.peers.all[bundle.peer].path;
+            (path.is_blocked, path.passed_at) = (true, passed_at);
             let standing = if has_had_turn { Standing::Greeting } else { Standing::Admitted };
             self.hold_slots(key, |_| Slots { own, shared: 0, standing });
             return None;
@@ -195,13 +199,13 @@ impl<T> Caller<T> {
         Some(Slots { own, shared: if bypasses { 0 } else { calls }, standing: Standing::Out })
     }
 
-    /// Whether a bundle that has had to wait would hardly get through its peer's congestion in the time that is left.
+    /// Whether a bundle whose step has passed a silent peer's queue would hardly get through its congestion in the time that is left.
     #[inline]
     pub(super) fn is_too_late(&self, now: Time, key: BundleKey) -> bool {
-        let Bundle { class, peer, due, .. } = &self.bundles[key];
-        let window = &self.peers.all[*peer].window.window;
-        *due != Time::NEVER
-            && window.overflows(now)
+        let Bundle { class, peer, .. } = &self.bundles[key];
+        let Peer { window: PeerWindow { window, .. }, path, .. } = &*self.peers.all[*peer];
+        window.overflows(now)
+            && path.passed_at > class.deadline - class.timeout
             && class.deadline - now < window.time_needed(now, class.timeout)
     }
 

@@ -192,8 +192,9 @@ impl Estimate {
         self.rate.at
     }
 
+    /// Whether an answer has lately borne out the round trip.
     pub fn is_fresh(&self, now: Time) -> bool {
-        self.silence(now).max(self.gap) < RECENT_TIME
+        self.silence(now) < RECENT_TIME.max(self.rtt / 2.0)
     }
 
     /// How long ago the last answer came.
