@@ -730,11 +730,12 @@ fn heavy_loss_or_long_jitter_in_front_of_many_peers_sheds_no_call() {
     assert_no_owed_call_fails(["fitting:53", "fitting:42"].map(String::from));
 }
 
+/// The limit is what bcfcbf23 has.
 #[test]
 fn heavy_loss_amid_jitter_in_front_of_many_peers_sheds_no_call() {
     let failed = ["fitting:27", "fitting:44"].map(|name| Card::play(&name.parse().unwrap()).errors);
     let bug = "bug-rare-loss-or-jitter-shuts-the-shared-window";
-    expect_excess(bug, "calls failed", failed.iter().sum::<u64>(), 0..=3_500);
+    expect_excess(bug, "calls failed", failed.iter().sum::<u64>(), 0..=2_625);
 }
 
 /// Rules R6 and R7. The audit's faults, at every host by itself.

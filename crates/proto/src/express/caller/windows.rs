@@ -55,8 +55,8 @@ pub struct PathState {
     timed_at: Time,
     /// Bundles whose steps have started wait for room in the peer's own window.
     is_blocked: bool,
-    /// When they last did while the peer was faulty.
-    passed_at: Time,
+    /// When a step for this peer alone last passed its queue, since the peer was faulty.
+    pub passed_at: Time,
 }
 
 impl PathState {
@@ -181,9 +181,7 @@ impl<T> Caller<T> {
         let has_had_turn =
             bundle.slots.standing == Standing::Greeting && peer.window.window.used < CALLS_PER_HELLO;
         if own > 0 && has_session && !peer.window.window.has_room() {
-            let passed_at = if self.is_faulty(now, peer) { now } else { peer.path.passed_at };
-            let path = &mut self.peers.all[bundle.peer].path;
-            (path.is_blocked, path.passed_at) = (true, passed_at);
+            self.peers.all[bundle.peer].path.is_blocked = true;
             let standing = if has_had_turn { Standing::Greeting } else { Standing::Admitted };
             self.hold_slots(key, |_| Slots { own, shared: 0, standing });
             return None;
