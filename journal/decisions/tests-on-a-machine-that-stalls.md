@@ -45,6 +45,8 @@ A signal is not quite a stall. It fails a `recv` that has a timeout, which ended
 
 **The cost.** The stopwatch adds up the stalls of all of a test's cores, so on a machine that is never calm those assertions can miss a fault. The log then has their `SKIPPED` lines.
 
+[An independent review](../runs/the-check-of-tests-after-the-old-lane.md) found that it also excused a test's own load, unless the test ran as root. A wait for a core now counts as no stall.
+
 **A mistake.** The first cure of the relays began the `recv` again with its whole timeout. Under steady freezes that never ran out, and a test hung.
 
 ## Left

@@ -2,9 +2,12 @@
 //!
 //! A hypervisor may take a core away for 100 ms at a time, and a test of a time limit then measures the hypervisor. So a thread
 //! on each core sleeps in short ticks, and notes whenever it wakes late. On a calm machine none does, and a limit is as strict as
-//! on the real clock. As root those threads have a real-time priority, so a product that hogs its cores is not excused.
+//! on the real clock. A wait behind this machine's other threads is no stall, so a product that hogs its cores is not excused.
+//! Where they may, the threads take a real-time priority, with which they also see the stalls of a busy core.
 
+use std::fs::File;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{LazyLock, Mutex, MutexGuard};
 use std::thread;
@@ -40,15 +43,27 @@ fn watch(nth: usize, core: usize) {
     sched_setaffinity(None, &only).unwrap();
     // SAFETY: the pointer is to a local. The call fails without privilege, and the thread keeps its usual priority.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO, &libc::sched_param { sched_priority: 1 }) };
+    let statistics = File::open("/proc/thread-self/schedstat").ok();
+    let all_waits = || statistics.as_ref().and_then(run_queue_wait).unwrap_or_default();
+    let mut waits = all_waits();
     loop {
+        let earlier = std::mem::replace(&mut waits, all_waits());
         let (mut stalls, now) = (stalls(), Instant::now());
         let due = std::mem::replace(&mut stalls.due[nth], now + TICK);
-        if now > due + TICK {
-            stalls.past.push(due..now);
+        let woken = now - waits.saturating_sub(earlier);
+        if woken > due + TICK {
+            stalls.past.push(due..woken);
         }
         drop(stalls);
         thread::sleep(TICK);
     }
+}
+
+/// For how long a thread has been ready to run while another had its core, by its `schedstat`.
+fn run_queue_wait(statistics: &File) -> Option<Duration> {
+    let mut line = [0; 64];
+    let length = statistics.read_at(&mut line, 0).ok()?;
+    str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }
 
 /// How much of `within` lies in at least one of `spans`.
@@ -82,6 +97,12 @@ impl Stopwatch {
     /// The time since the start for which some core stood still.
     pub fn stalled(self) -> Duration {
         self.stalled_in(self.0..Instant::now())
+    }
+
+    /// The most that any one `length` of time since the start can have lost to stalls.
+    pub fn most_stalled_in(self, length: Duration) -> Duration {
+        let starts = Vec::from_iter(stalls().past.iter().map(|stall| stall.start.max(self.0)));
+        starts.into_iter().map(|start| self.stalled_in(start..start + length)).max().unwrap_or_default()
     }
 
     fn stalled_in(self, span: Range<Instant>) -> Duration {

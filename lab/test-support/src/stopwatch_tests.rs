@@ -32,3 +32,13 @@ fn it_stands_still_while_its_process_is_stopped_and_then_goes_on() {
         assert!(watch.0.elapsed() > Duration::from_millis(600));
     });
 }
+
+#[test]
+fn a_short_span_is_not_excused_by_all_the_stalls_of_a_long_run() {
+    in_own_process(|| {
+        let (_, ms) = (Stopwatch::start(), Duration::from_millis);
+        let zero = Instant::now() + Duration::from_secs(3_600);
+        stalls().past.extend((0..10).map(|nth| zero + ms(1_000 * nth)..zero + ms(1_000 * nth + 50)));
+        assert_eq!(Stopwatch(zero).most_stalled_in(ms(2_020)), ms(120));
+    });
+}

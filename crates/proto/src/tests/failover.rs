@@ -228,9 +228,15 @@ fn slowest_return_beside_dozens(dead: &'static [usize], step_ms: usize) -> Durat
 /// Rules F2 and P2.
 #[test]
 fn a_suspect_that_returns_behind_two_dead_paths_is_served_within_a_second_beside_dozens_of_others() {
-    assert!(slowest_return_beside_dozens(&[0], 230) < 1_000 * MS, "CONTROL: one dead path is too many");
-    assert!(slowest_return_beside_dozens(&[0, 4], 400) < 1_000 * MS, "CONTROL: these two are too many");
-    let pairs = [&[0, 1], &[0, 2], &[0, 3], &[0, 5], &[0, 6], &[0, 7]];
+    for step_ms in [230, 400] {
+        let slowest = slowest_return_beside_dozens(&[0], step_ms);
+        assert!(slowest < 1_000 * MS, "CONTROL: one dead path is too many");
+    }
+    let pairs = [&[0, 1], &[0, 2], &[0, 3], &[0, 4], &[0, 5], &[0, 6], &[0, 7]];
+    // These returns are in step with the probes.
+    for dead in pairs {
+        assert!(slowest_return_beside_dozens(dead, 400) < 1_000 * MS, "{dead:?}");
+    }
     let slowest = pairs.into_iter().map(|dead| slowest_return_beside_dozens(dead, 230)).max().unwrap();
     lanebreak_test_support::expect_excess(
         "bug-one-of-many-suspects-returns-late",

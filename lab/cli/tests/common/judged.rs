@@ -1,5 +1,6 @@
 //! Runs the lab, and judges its record by the time that the machine gave it.
 
+use std::cell::LazyCell;
 use std::ops::Deref;
 use std::path::Path;
 use std::process::{Command, Output};
@@ -39,22 +40,25 @@ impl Run {
         Self { said, watch, history: History { setup: facts.setup, counters: facts.counters, ..history } }
     }
 
-    /// The same, and it must keep every other promise. A call or a stall may be longer by the time for which the machine stood still.
+    /// The same, and it must keep every other promise. A call or a stall may be longer by what the machine can have taken from it.
     #[track_caller]
     pub fn keeping_promises(lab: &mut Command, out: &Path) -> Self {
         let run = Self::safe(lab, out);
-        let less_stalls = rules(&Workload::read(out).unwrap(), &shortened(&run, run.watch.stalled()));
-        for verdict in lanebreak_workload::check(out).unwrap().verdicts {
+        let less_stalls = LazyCell::new(|| rules(&Workload::read(out).unwrap(), &shortened(&run, run.watch)));
+        let verdicts = lanebreak_workload::check(out).unwrap().verdicts;
+        for verdict in verdicts.iter().filter(|it| it.status == Status::Broken) {
             let is_the_machines = ["Ends", "Moves"].contains(&verdict.promise)
                 && less_stalls.iter().any(|it| it.promise == verdict.promise && it.status == Status::Kept);
-            assert!(verdict.status != Status::Broken || is_the_machines, "{}", run.said);
+            assert!(is_the_machines, "{}", run.said);
         }
         run
     }
 }
 
-fn shortened(history: &History, by: Duration) -> History {
+fn shortened(history: &History, watch: Stopwatch) -> History {
     let mut history = history.clone();
+    let lengths_ns = history.calls.iter().filter_map(|call| call.ended_ns?.checked_sub(call.issued_ns?));
+    let by = watch.most_stalled_in(Duration::from_nanos(lengths_ns.max().unwrap_or(0)));
     for call in &mut history.calls {
         if let (Some(issued_ns), Some(ended_ns)) = (call.issued_ns, &mut call.ended_ns) {
             *ended_ns -= ended_ns.saturating_sub(issued_ns).min(by.as_nanos() as u64);

@@ -128,6 +128,13 @@ fn a_caller_that_cannot_carry_its_pages_sheds_them_unsent_and_finishes_as_many_a
     assert_sheds_unsent_and_finishes_as_many(&flood_at_a_busy_caller(2.0 * FLOOD_GBPS, 1_000).1, &FLOOD.1);
 }
 
+/// Rule R8.
+#[test]
+fn a_caller_sheds_a_lighter_overload_of_pages_unsent_too() {
+    let [before, overloaded] = [4.4, 8.8].map(|gbps| flood_at_a_busy_caller(gbps, 1_000).1);
+    assert_sheds_unsent_and_finishes_as_many(&overloaded, &before);
+}
+
 /// Rule R8. The path is too long for pages.
 #[test]
 fn a_caller_holds_pulls_back_from_the_bulk_lane_too() {
@@ -149,7 +156,9 @@ fn no_page_waits_half_a_second_at_a_caller_that_is_behind() {
 /// A call of over 2 KB has the pages' method.
 #[test]
 fn a_flood_of_pages_fails_no_call_if_their_method_has_short_responses_too() {
-    assert_eq!(errors_and_stall_ms(&flood_at_a_busy_caller(FLOOD_GBPS, 2_100).1).0, 0);
+    for gbps in [4.4, FLOOD_GBPS] {
+        assert_eq!(errors_and_stall_ms(&flood_at_a_busy_caller(gbps, 2_100).1).0, 0, "{gbps} Gbit/s");
+    }
 }
 
 /// Rule R8. The slow peer needs 160 pulls out, and five others bring bursts that crowd the caller.
