@@ -7,7 +7,8 @@ It did not judge the planted bugs beyond their names, the fuzzers' ported attack
 
 | What | Why | Now |
 |---|---|---|
-| The ceiling of `heavy_loss_amid_jitter_in_front..`, from 2,625 to 3,500 | A ceiling is never raised, and this one is bcfcbf23's own figure | Its author took that back before it landed |
+| The ceiling of `heavy_loss_amid_jitter_in_front..`, from 2,625 to 3,500 | A ceiling is never raised, and this one is bcfcbf23's own figure | Its author took that back before it landed. The test then failed, with 3,095 |
+| The closing of `bug-a-step-can-be-shed-in-part` (P25) | At dc3119df its test sheds 37 steps in part. Calls to [a throttled peer](../decisions/windows-beside-gates.md#a-throttled-peer) are also shed apart from their step, by design, and P25 has no such exception | Reported, and not mended by this review |
 | `Stopwatch` with no real-time priority, as for a user who is not root | It took the test's own load for a stall. A copy in C, beside 32 spinning threads on four cores, counted 2.1 s of 3 | A wait for a core is no stall. The stopwatch itself counts 6 to 10 ms under that load |
 | Ends and Moves in the lab's tests | Each call was shortened by all the stalls of its run | By the most that a span as long as the longest call can have lost |
 | The simulator's floods of pages, from 4.4 to 6.2 Gbit/s | A caller that must be behind needs the higher rate. But two loads went: 8.8 Gbit/s on a near path, and a mixed method at 4.4 | Both are back, and pass |
@@ -30,6 +31,7 @@ It did not judge the planted bugs beyond their names, the fuzzers' ported attack
 | `a_queue_adds_only_its_own_length_to_a_call` | Its count of packets pinned the retired rule W9. Its limit on time fell from 13 to 11 ms |
 | `a_restart_soon_moves_or_ends..`, `one_welcome_does_not_release_all..`, a dead peer's TCP connection | Each pinned a mechanism that has changed. The loads stay, and are judged by their outcomes |
 | `a_caller_that_cannot_read_its_answers..` has longer responses | The test needs an overload, which bundles of empty responses had undone. Its assertions are the same |
+| `without_priorities_a_short_call_waits..` sums ten calls, for one | It tests the simulator's switch, and no promise. Its one call had sunk to 2.85 times, for a least of 3. With priorities all ten take 9 to 10 us, so the change hides no delay |
 | Idle calls behind a proxy | Its limit fell from 1,000 probes to 796, but each stall of the test's server allows 1,000 more. The old bug needs about eleven such stalls to pass |
 | The unit tests of the old lane's parts: saturation, the dealer, the socket's queue, the server's clock, turns of silent peers, stale samples, and loss at a gate | The parts have gone. `express/tests/gates.rs` and the simulator's `fitting` judge such loads by outcome. They were not matched one by one |
 | Three tests of transfers with a peer of version 3, and the bug of a downgrade | No such peer can open a session |
@@ -43,6 +45,7 @@ It did not judge the planted bugs beyond their names, the fuzzers' ported attack
 | P141 | Only its words changed |
 | P202 | The exception for lone calls has gone. The audit's list named a file that no longer tests it, and now names `paging.rs` |
 | The other expected failures that became ordinary tests | The loads and seeds are the same |
+| `jitter_does_not_hide..` | Its loads are now an ordinary test. The expected failure has more jitter, and the same ceiling |
 | Scripted tests of bounds, members, impostors and invited pages | Each is ported, or has a twin in `express/tests/` or `paging.rs` |
 | The wire's vectors, the parser's attack, three goodbyes, the wide cipher | They follow version 4 |
 | The removed test on two cores, the wide step, streams behind a router, relays that go on after a signal, Python's failover | A duplicate, or the same assertions |
