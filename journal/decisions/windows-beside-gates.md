@@ -70,4 +70,5 @@ A server that is only overloaded answers steadily, and its steps stay whole.
 - [Heavy loss amid jitter](../bugs/open/bug-rare-loss-or-jitter-shuts-the-shared-window.md) still shuts the shared window. Its two loads fail 3,095 calls, where bcfcbf23 fails 2,625 and an earlier build of this port 1,768. The test's limit is 2,625, so it is red.
 - `fitting::an_overload_amid_jitter_leaves_few_calls_unknown` is red: 1,064 unknown on its first seed, where 1,000 are allowed. A caller overflows its own uplink at about 4.3 s. It was not traced.
 - A window and a gate each prove an overload in their own way, and only a gate's serves the newest step first. One rule for both was not tried.
+- `sudden_overloads::evenly_paced_steps_to_any_few_peers…` is red: 37 steps to six peers are shed in part. It passed on the first port. It was not traced.
 - The windows' own rules from bcfcbf23 were not taken away one by one.

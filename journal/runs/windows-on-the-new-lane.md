@@ -22,11 +22,11 @@ Three loads of the full tuning set stayed worse through all later builds:
 
 ## The built-in scenarios
 
-Goodput is one or two points lower everywhere, probably since headers are larger. The P99 of short calls beside steps is 9 to 15% longer.
+Goodput is a point lower in most, probably since headers are larger. The P99 of short calls beside steps is 9 to 15% longer.
 
 | | Before | After |
 |---|---|---|
-| `steps-path-loss`, P99 of a step | 2,957 µs | 4,387 µs |
+| `steps-path-loss`, P99 of a step | 2,957 µs | 4,270 µs |
 | `steps-path-cut`, the same | 1,852 µs | 2,306 µs |
 | `backlog`, P99 of short calls | 6.2 ms | 11.4 ms |
 | `saturate`, the same | 48.6 ms | 59.1 ms |
