@@ -51,6 +51,8 @@ Holding pulls changed the draws of other simulated loads, and so showed four fau
   Now each is acknowledged within 1 ms, unless a floor has done it. An ack is not repeated, so after a lost one the server waits for the next floor.
 - **On a link of 10 Mbit/s with a deep buffer, pages were sent twice**, and 75 of 320 calls that fitted failed. Their credit lapsed, and the bulk lane sent them again.
   The window heard only the bare chunks, which were quick, and so grew. Now only bytes are samples, also after their page has gone, and one that is 20 ms late makes pages rest.
+  That alone still failed 15 calls, since each rest was over by the next step. So after such bytes a channel gets no credit while its latest response in the bulk lane was that slow.
+  Judging by the bulk lane alone would spare the first try too, but raised the short calls' P99 to 16 ms in `waiting_pages_do_not_fill_a_slower_bottleneck_at_the_top_priority`. That has not been traced.
 - **Capping fairness repeats at 80 ms**, and **cutting deeper after heavy loss**, helped no load.
 - **Senders behind a slow uplink** still cost a fast one calls in 3 to 4% of seeds. The shared controller's ambient delay climbs to 118 ms, and the fast flow then joins it and overflows a port.
   Neither quartering that delay nor forgetting it when the delay collapses helped.

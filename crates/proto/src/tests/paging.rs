@@ -354,6 +354,8 @@ fn pages_on_a_very_slow_link_are_not_sent_twice_for_long() {
         in_pages.push(counters(&network).page_bytes_received - before);
         network.run(500 * MS);
     }
-    assert!(in_pages[0] > 0 && in_pages[1..].iter().all(|&bytes| bytes <= 64 << 10), "{in_pages:?}");
-    assert!(in_pages[1..].contains(&0), "{in_pages:?}");
+    assert!(in_pages[0] > 0 && in_pages[1..].iter().all(|&bytes| bytes == 0), "{in_pages:?}");
+    network.port_rate = Rate::from_gbps(10.0);
+    (0..2).for_each(|_| _ = pull_all(&mut network, &[1_000_000], Duration::ZERO));
+    assert_eq!(counters(&network).pages_received, 1);
 }

@@ -355,13 +355,14 @@ impl<T> Caller<T> {
         if !long.in_bulk().has(index) {
             return self.drop_report(report);
         }
-        if matches!(report, Report::Received(_)) {
+        if let Report::Received(response) = &report {
             long.on_received(index);
             let is_crowded = link.channel.flows.get().is_some_and(|flows| flows.is_crowded());
             let took = (now - flight.left_at).saturating_sub(bundle.timing.served);
             self.pulls.on_response(now, took, is_crowded);
             self.peers.directory.intake.on_message(now, took, &link.channel);
-            self.peers.all[bundle.peer].link.iter_mut().for_each(|link| link.pulls.have_lapsed = false);
+            let would_lapse = !self.pulls.is_holding() && self.pulls.window.would_lapse(response.len(), took);
+            self.peers.all[bundle.peer].link.iter_mut().for_each(|link| link.pulls.have_lapsed = would_lapse);
         }
         let result = match report {
             Report::Received(response) => Ok(response),

@@ -68,7 +68,7 @@ struct Part {
 /// What a channel's latest long responses have shown.
 #[derive(Default)]
 pub struct Record {
-    /// Credit has lapsed since, so its server may be dead.
+    /// Credit has lapsed since, so its server may be dead. Or it would, at the rate of the latest response.
     pub have_lapsed: bool,
     /// Its handler took so long that credit would have been void.
     pub are_slow: bool,

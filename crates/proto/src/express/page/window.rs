@@ -34,6 +34,8 @@ pub struct Window {
     bad_rounds: u8,
     good_rounds: u32,
     failures: u8,
+    /// Its latest sample came after the credit had lapsed.
+    was_late: bool,
 }
 
 #[derive(Default)]
@@ -46,8 +48,17 @@ struct Round {
 
 impl Default for Window {
     fn default() -> Self {
-        let (cut_at, round, bad_rounds, good_rounds, failures) = Default::default();
-        Self { bytes: FIRST_BYTES, most_bytes: MOST_BYTES, cut_at, round, bad_rounds, good_rounds, failures }
+        let (cut_at, round, bad_rounds, good_rounds, failures, was_late) = Default::default();
+        Self {
+            bytes: FIRST_BYTES,
+            most_bytes: MOST_BYTES,
+            cut_at,
+            round,
+            bad_rounds,
+            good_rounds,
+            failures,
+            was_late,
+        }
     }
 }
 
@@ -84,7 +95,8 @@ impl Window {
     pub fn on_delay(&mut self, now: Time, asked_at: Time, delay: Duration) -> Option<Time> {
         (asked_at >= self.cut_at).then_some(())?;
         // The bulk lane takes over a page that is so late, and sends its bytes again. No round would ever be whole.
-        if delay > LAPSES_AFTER {
+        self.was_late = delay > LAPSES_AFTER;
+        if self.was_late {
             self.cut(now, SEND_BYTES);
             return Some(self.fail(now));
         }
@@ -109,6 +121,11 @@ impl Window {
     /// The same for a grant that has lost some of its bytes.
     pub fn on_loss(&mut self, now: Time, asked_at: Time) -> Option<Time> {
         (asked_at >= self.cut_at).then(|| self.on_bad_round(now))?
+    }
+
+    /// Whether credit would lapse again, on a path that `took` so long for a message of this `length`.
+    pub fn would_lapse(&self, length: usize, took: Duration) -> bool {
+        self.was_late && took > LAPSES_AFTER * length.div_ceil(SEND_BYTES) as u32
     }
 
     fn on_bad_round(&mut self, now: Time) -> Option<Time> {
