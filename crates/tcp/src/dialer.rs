@@ -17,7 +17,7 @@ use crate::handshake::{self, Offer};
 use crate::{Carrier, Host, PAGES, Port, SLOTS, Slot, Wants};
 
 /// TCP would take a second to repeat a lost SYN, so the next attempt does. No farther peer can be reached.
-const CONNECT_WITHIN: Duration = Duration::from_millis(500);
+pub const CONNECT_WITHIN: Duration = Duration::from_millis(500);
 /// The most SYNs that are out at once: for attempts that are likely to succeed, and for the others.
 const MAX_CONNECTING: [usize; 2] = [64, 16];
 /// A paused server's kernel accepts connections. It is left the one that it has.
@@ -75,17 +75,17 @@ pub struct Dialer {
 }
 
 impl Dialer {
-    /// One attempt. With certificates, a first connection may only show that TLS must agree a key.
-    pub async fn connect(&self, slot: Slot, is_likely: bool) -> Result<Open, Failure> {
+    /// One attempt, whose SYN must be answered `within` so long. With certificates, a first connection may only show that TLS must agree a key.
+    pub async fn connect(&self, slot: Slot, is_likely: bool, within: Duration) -> Result<Open, Failure> {
         let (peer, keys) = (self.target.peer, self.host.keys().ok_or_else(closed)?);
         let offered = keys.for_carrier(peer);
-        match self.offer(&offered, slot, is_likely).await {
+        match self.offer(&offered, slot, is_likely, within).await {
             Err(Failure::Handshake(handshake::Failure::NoKey)) => {}
             result => return result,
         }
         for _ in 0..LOOK_FOR_PAIR_KEY.1 {
             match keys.after_carriers_offer(peer, &offered) {
-                Ok(key) => return self.offer(&[key], slot, true).await,
+                Ok(key) => return self.offer(&[key], slot, true, within).await,
                 Err(Refusal::TlsUnfinished) => sleep(LOOK_FOR_PAIR_KEY.0).await,
                 Err(refusal) => return Err(Failure::Refused(refusal)),
             }
@@ -93,12 +93,17 @@ impl Dialer {
         Err(Failure::Refused(Refusal::TlsUnfinished))
     }
 
-    async fn offer(&self, keys: &[Arc<Credential>], slot: Slot, is_likely: bool) -> Result<Open, Failure> {
+    async fn offer(
+        &self,
+        keys: &[Arc<Credential>],
+        slot: Slot,
+        is_likely: bool,
+        within: Duration,
+    ) -> Result<Open, Failure> {
         let Target { peer, port } = self.target;
         let turn = self.carrier.turns.connecting[usize::from(!is_likely)].acquire().await;
-        let mut stream = timeout(CONNECT_WITHIN, crate::connect(self.local.ip(), peer, None))
-            .await
-            .map_err(io::Error::from)??;
+        let mut stream =
+            timeout(within, crate::connect(self.local.ip(), peer, None)).await.map_err(io::Error::from)??;
         drop(turn);
         // It is the same for both ports and for each connection, so the server sees no change of address.
         let number = NonZeroU32::new(self.carrier.draw(peer) as u32).unwrap_or(NonZeroU32::MIN);
@@ -124,7 +129,7 @@ impl Dialer {
     async fn keep_pages(self) {
         loop {
             let began = Instant::now();
-            if let Ok(open) = self.connect(PAGES, true).await {
+            if let Ok(open) = self.connect(PAGES, true, CONNECT_WITHIN).await {
                 let _in_use = self.carrier.take_up(&open, PAGES, None);
                 open.keep().await;
             }
@@ -137,7 +142,7 @@ impl Dialer {
             wants[slot].notified().await;
             let mut has_failed = true;
             if let Ok(_turn) = self.carrier.turns.further.try_acquire()
-                && let Ok(open) = self.connect(slot, false).await
+                && let Ok(open) = self.connect(slot, false, CONNECT_WITHIN).await
             {
                 let (_in_use, mut kept) = (self.carrier.take_up(&open, slot, None), pin!(open.keep()));
                 while open.take_use() {

@@ -19,7 +19,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::connection::Connection;
-use crate::dialer::{Dialer, Failure, Target};
+use crate::dialer::{CONNECT_WITHIN, Dialer, Failure, Target};
 use crate::{Carrier, Port, Seldom, echo, lock};
 
 /// So many echoes are lost before the connection, and as many after. With 5% of packets lost, all are once in 100 million times.
@@ -30,6 +30,8 @@ const LATER_ECHOES_APART: (Duration, Duration) = (Duration::from_millis(10), Dur
 /// The least time from the start of one attempt to the next, for a port that TCP has carried before. It is twice this for any
 /// other. A peer that returns must be served within a second (rule F2), and a SYN costs a dead one no more than a hello does.
 const REST: Duration = Duration::from_millis(250);
+/// For so long after a connection has broken, attempts are only so far apart, so that calls go on as soon as a short outage ends.
+const HURRY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(100));
 /// A port that accepts connections and fails their handshakes may be another program's. So its rest doubles, up to so many times.
 const MAX_DOUBLINGS: u32 = 3;
 /// How often a connection that is in use asks whether UDP is back, and how often one that is idle does.
@@ -79,7 +81,7 @@ pub fn doubt(carrier: &Arc<Carrier>, target: Target) -> Option<impl Future<Outpu
         .clone();
     drop(tasks);
     let dialer = Dialer { carrier: carrier.clone(), host, local, target };
-    Some(Task { dialer, signals, returned, has_carried: false }.run())
+    Some(Task { dialer, signals, returned, has_carried: false, hurry: None }.run())
 }
 
 struct Task {
@@ -88,12 +90,16 @@ struct Task {
     /// It changes with each echo that returns.
     returned: watch::Receiver<()>,
     has_carried: bool,
+    /// When the last connection broke, and how long it had taken to make.
+    hurry: Option<(Instant, Duration)>,
 }
 
 /// How an attempt has ended.
 enum Outcome {
-    /// UDP works, or nobody calls the peer any more.
+    /// UDP works.
     Needless,
+    /// The connection has carried packets until UDP was back, or until nobody called the peer any more.
+    Closed,
     NoConnection,
     NoHandshake,
     /// One end does not accept the other's key or certificate.
@@ -114,9 +120,13 @@ impl Task {
         }
         let (mut doublings, mut is_first) = (0, true);
         loop {
-            let (began, rest) = (Instant::now(), if self.has_carried { REST } else { 2 * REST });
-            match self.attempt(std::mem::take(&mut is_first)).await {
+            let began = Instant::now();
+            let haste = self.hurry.filter(|(broke_at, _)| began < *broke_at + HURRY.0);
+            let haste = haste.map(|(_, took)| took.clamp(HURRY.1, CONNECT_WITHIN));
+            let rest = haste.unwrap_or(if self.has_carried { REST } else { 2 * REST });
+            match self.attempt(std::mem::take(&mut is_first), haste).await {
                 Outcome::Needless => return sleep(REST).await,
+                Outcome::Closed => return,
                 Outcome::Broke { was_in_use: true } if began.elapsed() >= REST => continue,
                 Outcome::Broke { .. } | Outcome::NoConnection => doublings = 0,
                 Outcome::NoHandshake if self.has_carried => {}
@@ -133,13 +143,14 @@ impl Task {
         }
     }
 
-    async fn attempt(&mut self, is_first: bool) -> Outcome {
+    /// In `haste` it waits only so long for the SYN's answer, and takes it that UDP is still blocked.
+    async fn attempt(&mut self, is_first: bool, haste: Option<Duration>) -> Outcome {
         let (began, mut returned) = (Instant::now(), self.returned.clone());
         self.send_echo();
         let connected = tokio::select! {
             biased;
             _ = returned.changed() => return Outcome::Needless,
-            connected = self.dialer.connect(0, is_first || self.has_carried) => connected,
+            connected = self.dialer.connect(0, is_first || self.has_carried, haste.unwrap_or(CONNECT_WITHIN)) => connected,
         };
         let open = match connected {
             Ok(open) => open,
@@ -153,7 +164,10 @@ impl Task {
                 };
             }
         };
-        if self.udp_answers(ECHOES, began.elapsed().clamp(LATER_ECHOES_APART.0, LATER_ECHOES_APART.1)).await {
+        let took = began.elapsed();
+        if haste.is_none()
+            && self.udp_answers(ECHOES, took.clamp(LATER_ECHOES_APART.0, LATER_ECHOES_APART.1)).await
+        {
             return Outcome::Needless;
         }
         let (wants, _further) = self.dialer.open_further_slots();
@@ -171,6 +185,7 @@ impl Task {
                 // What has broken one lane's connection has most likely broken the other's, which would take as long to find out.
                 let bulk = self.dialer.carrier.connection_to(Port::Bulk.of(peer), 0);
                 bulk.filter(|_| self.dialer.target.port == Port::Express).inspect(|(bulk, _)| bulk.end());
+                self.hurry = Some((Instant::now(), took));
                 return Outcome::Broke { was_in_use: was_in_use || open.take_use() };
             }
             is_back = self.await_udp(&open, &mut was_in_use) => is_back,
@@ -181,7 +196,7 @@ impl Task {
         }
         // Answers are still on their way.
         _ = timeout(REST, kept).await;
-        Outcome::Needless
+        Outcome::Closed
     }
 
     /// For a while, each hello draws the reject that the peer would have sent. So the calls end with the true reason (rule F3).

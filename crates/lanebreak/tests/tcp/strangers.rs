@@ -75,10 +75,22 @@ fn strangers_hold_few_descriptors_and_keep_no_member_out() {
             _ = socket.send(words[nth % 2 + 2 * usize::from(nth < 20)]);
             TcpStream::from(socket)
         };
-        let descriptors = || std::fs::read_dir("/proc/self/fd").unwrap().count();
-        let (before, strangers) = (descriptors(), Vec::from_iter((0..400).map(stranger)));
+        // The strangers' connections for which the server has a descriptor. One that still waits in the kernel has no inode.
+        let held = || {
+            let table = std::fs::read_to_string("/proc/thread-self/net/tcp").unwrap();
+            let rows = table.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+            HashSet::<String>::from_iter(
+                rows.filter(|row| row[2].starts_with("4200007F:") && row[9] != "0").map(|row| row[9].into()),
+            )
+            .len()
+        };
+        let strangers = Vec::from_iter((0..400).map(stranger));
+        eventually(|| held() > 0);
+        // The table is not read at one instant, so a reading may count both a connection and the one that took its place.
+        let is_bounded = || (0..3).any(|_| held() <= 256);
+        assert!(is_bounded());
         assert_served(&caller);
-        assert!(descriptors() < before + strangers.len() + 256 + 100);
+        assert!(is_bounded());
         assert_eq!(gauge(&server, "server"), 2);
         for mut stranger in strangers {
             stranger.set_read_timeout(Some(PATIENCE)).unwrap();
