@@ -1,6 +1,6 @@
 # The check of tests after the old lane
 
-An independent review read the tests, expected failures, audit rules and promises that changed after 1505d7bf, the last commit with both lanes. It took its list from git, and ran only what it changed.
+An independent review read the tests, expected failures, audit rules and promises that changed after 1505d7bf, the last commit with both lanes, up to 6d67b6a4. It took its list from git, and ran only what it changed.
 It did not judge the planted bugs beyond their names, the fuzzers' ported attackers, or the dissector's test.
 
 ## Looser, and not justified
@@ -32,6 +32,7 @@ It did not judge the planted bugs beyond their names, the fuzzers' ported attack
 | `a_restart_soon_moves_or_ends..`, `one_welcome_does_not_release_all..`, a dead peer's TCP connection | Each pinned a mechanism that has changed. The loads stay, and are judged by their outcomes |
 | `a_caller_that_cannot_read_its_answers..` has longer responses | The test needs an overload, which bundles of empty responses had undone. Its assertions are the same |
 | `without_priorities_a_short_call_waits..` sums ten calls, for one | It tests the simulator's switch, and no promise. Its one call had sunk to 2.85 times, for a least of 3. With priorities all ten take 9 to 10 us, so the change hides no delay |
+| The snapshot of the simulator's scenarios | It records figures, and the lane has changed. It accepts losses too: the short calls' P99 in `backlog` is 11.4 ms for 6.2, and in the loads of steps up to 17% more. Steps in `steps-path-loss` take 4.3 ms for 3.0. `relapse` has 49 errors for 34, and `rack-loss` 5 for 2. `crash` has none, for 224 |
 | Idle calls behind a proxy | Its limit fell from 1,000 probes to 796, but each stall of the test's server allows 1,000 more. The old bug needs about eleven such stalls to pass |
 | The unit tests of the old lane's parts: saturation, the dealer, the socket's queue, the server's clock, turns of silent peers, stale samples, and loss at a gate | The parts have gone. `express/tests/gates.rs` and the simulator's `fitting` judge such loads by outcome. They were not matched one by one |
 | Three tests of transfers with a peer of version 3, and the bug of a downgrade | No such peer can open a session |
@@ -46,6 +47,7 @@ It did not judge the planted bugs beyond their names, the fuzzers' ported attack
 | P202 | The exception for lone calls has gone. The audit's list named a file that no longer tests it, and now names `paging.rs` |
 | The other expected failures that became ordinary tests | The loads and seeds are the same |
 | `jitter_does_not_hide..` | Its loads are now an ordinary test. The expected failure has more jitter, and the same ceiling |
+| `strangers_hold_few_descriptors..`, `pages_on_a_very_slow_link..` | The first now counts only the strangers' connections, against 256 for 356. The second allows no page on the slow link |
 | Scripted tests of bounds, members, impostors and invited pages | Each is ported, or has a twin in `express/tests/` or `paging.rs` |
 | The wire's vectors, the parser's attack, three goodbyes, the wide cipher | They follow version 4 |
 | The removed test on two cores, the wide step, streams behind a router, relays that go on after a signal, Python's failover | A duplicate, or the same assertions |
