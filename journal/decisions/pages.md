@@ -53,6 +53,8 @@ Holding pulls changed the draws of other simulated loads, and so showed four fau
   The window heard only the bare chunks, which were quick, and so grew. Now only bytes are samples, also after their page has gone, and one that is 20 ms late makes pages rest.
   That alone still failed 15 calls, since each rest was over by the next step. So after such bytes a channel gets no credit while its latest response in the bulk lane was that slow.
   Judging by the bulk lane alone would spare the first try too, but raised the short calls' P99 to 16 ms in `waiting_pages_do_not_fill_a_slower_bottleneck_at_the_top_priority`. That has not been traced.
+- **Pages returned 100 ms after a backlog, so work that comes in rounds tried them in every round.** Eight simulated pullers at a port of 2 Gbit/s then dropped 3,342 packets in the mean of 24 seeds, for 1,191 before pages.
+  A first window of half the size gave 2,959, and resting after any three bad rounds 2,998. Pages of at most 2 MiB gave 1,515, but only by leaving that load out. Now a backlog stands for three times its wait, and the mean is 1,671.
 - **Capping fairness repeats at 80 ms**, and **cutting deeper after heavy loss**, helped no load.
 - **Senders behind a slow uplink** still cost a fast one calls in 3 to 4% of seeds. The shared controller's ambient delay climbs to 118 ms, and the fast flow then joins it and overflows a port.
   Neither quartering that delay nor forgetting it when the delay collapses helped.

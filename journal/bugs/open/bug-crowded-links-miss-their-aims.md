@@ -76,3 +76,12 @@ of under 20,000 drops on twenty seeds, where there are 12,543.
 
 With [that controller](../../decisions/the-bulk-controller.md), sixty receivers drop 1,400 packets a run, in the mean of 100 seeds. `sixty_receivers_behind_one_slow_uplink_all_keep_moving_and_refuse_nothing` now meets its aims on its seed, and is not marked.
 The two tests that end in `than_they_once_did` are still expected failures.
+
+## Since wire version 4
+
+The sixty receivers' own seed stalls for 103.6 ms, so that test is an expected failure again. Its limit on drops and errors stands. It is partly chance and partly worse, and the cause is not traced:
+
+| Of 48 seeds, those that stall for 100 ms or more; the longest | 1505d7bf | Now |
+|---|---|---|
+| 1,000 messages | 17; 129 ms | 22; 172 ms |
+| 300 messages | 1; 114 ms | 13; 188 ms |

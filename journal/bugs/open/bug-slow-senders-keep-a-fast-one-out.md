@@ -90,3 +90,5 @@ So `several_near_senders_...` and the three cases with one near sender are no lo
 - `eight_near_senders_...`: one run of eight still fails 30 calls. In its trace the plan's rate, which includes the scout's, made a second near message urgent. The common pacer then served it, and learned its rate.
   Planning without the scout's bytes failed from none to 113 calls in 16 runs, in three forms.
 - `..._amid_jitter_and_loss`: the scout never gets the credit to prove itself. Letting it wait for 1.25 times the ambient delay, with several lesser changes, mended 4 runs of 8. It was not kept: amid jitter it would also let a message that cannot fit compete for a shared link.
+
+On the lane of bundles, `senders_behind_a_slow_uplink_keep_out_no_message_between_busy_hosts` fails one call on its first seed, and is an expected failure. That is one of 120 seeds, where 1505d7bf had none. It is not traced.

@@ -236,7 +236,7 @@ fn a_backlog_of_pages_goes_to_the_scheduler_and_pages_return_after_it() {
     let before = counters(&network).pages_received;
     assert!((20..60).contains(&before), "{before}");
     assert!(network.longest_stall < 100 * MS);
-    network.run(200 * MS);
+    network.run(600 * MS);
     pull_all(&mut network, &[1 << 20], Duration::ZERO);
     assert_eq!(counters(&network).pages_received, before + 1);
     network.assert_nothing_is_left();
@@ -356,6 +356,7 @@ fn pages_on_a_very_slow_link_are_not_sent_twice_for_long() {
     }
     assert!(in_pages[0] > 0 && in_pages[1..].iter().all(|&bytes| bytes == 0), "{in_pages:?}");
     network.port_rate = Rate::from_gbps(10.0);
+    network.run(3_000 * MS);
     (0..2).for_each(|_| _ = pull_all(&mut network, &[1_000_000], Duration::ZERO));
-    assert_eq!(counters(&network).pages_received, 1);
+    assert_eq!(counters(&network).pages_received, 2);
 }

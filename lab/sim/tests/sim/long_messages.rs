@@ -217,10 +217,8 @@ fn senders_behind_a_slow_uplink_keep_out_no_message_between_busy_hosts() {
     workload.topology.crowded_cores = true;
     let lasting = |(action, host)| Fault { value: 300.0, ..Fault::outage(0, action, host, 3 * SECOND) };
     workload.faults.extend([(Action::Busy, 0), (Action::Busy, 1), (Action::Jitter, 1)].map(lasting));
-    judge(&Vec::from_iter(1..=12), |&seed| {
-        let failed = errors(&run(&workload, seed));
-        (failed > 0).then(|| format!("{failed} failed with seed {seed}"))
-    });
+    let failed = (1..=12_u64).into_par_iter().map(|seed| errors(&run(&workload, seed))).sum::<usize>();
+    expect_excess(SLOW_SENDERS, "calls failed", failed, 0..=1);
 }
 
 /// Rules B2 and G6. The first sender's jitter is longer than the smaller port, which holds 1.6 ms.

@@ -9,8 +9,8 @@ use super::{BACKLOG_AFTER, MAX_PAGE_BYTES};
 use crate::express::channel::Channel;
 use crate::units::Time;
 
-/// A backlog counts as standing for this long after its latest sign.
-const BACKLOG_LASTS: Duration = Duration::from_millis(100);
+/// A backlog counts as standing for so many times the wait that has shown it. Work that comes in rounds has the same one in its next round.
+const BACKLOG_TIMES: u32 = 3;
 /// A port that even paced grants have overflowed gets no pages for this long.
 const OVERFLOW_LASTS: Duration = Duration::from_secs(3);
 
@@ -52,7 +52,8 @@ impl Intake {
     /// Takes a message that has waited so long.
     pub fn on_wait(&self, now: Time, waited: Duration) {
         if waited >= BACKLOG_AFTER {
-            self.backlog_until.fetch_max((now + BACKLOG_LASTS).0, Relaxed);
+            let lasts = (BACKLOG_TIMES * waited).min(OVERFLOW_LASTS);
+            self.backlog_until.fetch_max((now + lasts).0, Relaxed);
         }
     }
 
