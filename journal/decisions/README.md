@@ -4,6 +4,17 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 
 ## Since bcfcbf23
 
+- [An event loop's answers leave together](answers-of-an-event-loop.md)
+- [Methods that are declared idempotent](idempotent-methods.md)
+- [Many quiet peers](many-quiet-peers.md)
+- [Ordinary pods](ordinary-pods.md)
+- [Pages](pages.md)
+- [Send threads read the answers](send-threads-read-the-answers.md)
+- [A slow method does not hold up a quick one](slow-and-quick-methods.md)
+- [TCP below the lanes: a connection is one more socket](tcp-below-the-lanes.md)
+- [Tests on a machine that stalls](tests-on-a-machine-that-stalls.md)
+- [What the old lane's tests found in the new one](what-the-old-tests-found.md)
+- [Congestion windows for the network, beside gates for processors](windows-beside-gates.md)
 - [A quick gRPC call is one call, and wakes no thread of the library's](a-quick-grpc-call-wakes-no-thread.md)
 - [Certificates: TLS agrees a key for a pair, and a reject asks for one](certificates.md)
 - [How the new lane drains, closes and drops a key](endings-of-the-new-lane.md)

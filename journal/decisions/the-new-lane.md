@@ -3,7 +3,7 @@
 **The problem.** The old express lane keeps a record, a timer and a number for each call, and a short call enters about 90 files and 11 locks. Two rounds of tuning reached parity with TCP at best.
 So the lane is being written again, beside the old one, around the *bundle*. [Wire version 4](wire-version-4.md) has its packets. This entry has the seams of the code.
 
-**It is not yet the default.** In a build with the cargo feature `bundles`, as the lab's is, `LANEBREAK_LANE=bundles` gives it to every endpoint, to the simulator and to the scripted tests. [Its figures](../runs/the-new-lane-under-the-endpoint.md) are apart.
+**It is now the only lane:** see [the decision](#which-lane-stays). Its folder `express/bundles/` has become `express/`. The rest of this entry describes 1505d7bf, the last commit with both lanes, where `LANEBREAK_LANE=bundles` chose the new one.
 
 | | |
 |---|---|
@@ -57,7 +57,7 @@ carrier                                 UDP, or a TCP connection
 Its parts have entries of their own: [endings](endings-of-the-new-lane.md), [the server's memory](memory-at-the-new-server.md), [long messages](long-messages-on-the-new-lane.md), [recovery and paths](recovery-and-paths-on-the-new-lane.md),
 [liveness](one-monitor-of-liveness.md), [sessions](shards-share-their-sessions.md) and [gates](gates.md).
 
-## What keeps it from being the default
+## What kept it from being the default
 
     LANEBREAK_LANE=bundles cargo nextest run -p lanebreak-proto -p lanebreak-sim -p lanebreak
 
@@ -88,3 +88,18 @@ At ad3d89c2 that fails 57 scripted tests, 40 of the simulator's 227, and two of 
 | A server with a smaller `short_bytes` dropped whole bundles | It checked each request's size | The check went. A block's own limit is enough |
 | 0.7 MB of a member's packets held 614 MB | A piece at a block's end takes the whole block | A channel holds at most a third of what is free (O7). Calls past a quarter are *overloaded* |
 | A restart under 20,000 steps a second failed 420 that had time left | All left again at once, and more than either end could queue were dropped | A bundle stays unsent while its channel or the outbox is full |
+
+## Which lane stays
+
+The new one. The old one was deleted first, and the hundred failing tests were then mended on the one lane. With both in the tree, pages and the wire would each have been built twice.
+
+| What had blocked it | What was done |
+|---|---|
+| Gates in the network | One law for processors and the network lost. [The old lane's congestion windows came back](windows-beside-gates.md), and the gates judge only processors. So the aim of 40 tuned constants is missed by far |
+| Gates and handlers | [A gate holds only the slow methods](slow-and-quick-methods.md) |
+| Pulls | They wait unsent, and [arrive as pages](pages.md) |
+| Restarts, the order of sends, P38, P39, P116 and the old scripted tests | [Mended, with no promise changed](what-the-old-tests-found.md) |
+| The planted bugs | [Planted again](../runs/planted-bugs-in-the-lane-of-bundles.md) |
+| Its shape | Not mended. The lane has about 16,000 lines, for the old one's 10,900 |
+
+**Keeping the old lane** would have kept a few simulated loads that now fail, and are in the known issues. It would have cost the cure of overloaded servers, idempotent calls, and about a third of a saturated host's rate.

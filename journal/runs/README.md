@@ -2,6 +2,10 @@
 
 ## Since bcfcbf23
 
+- [The planted bugs, in the lane of bundles](planted-bugs-in-the-lane-of-bundles.md)
+- [The check of tests after the old lane](the-check-of-tests-after-the-old-lane.md)
+- [Where the time goes](where-the-time-goes.md)
+- [The congestion windows on the new lane](windows-on-the-new-lane.md)
 - [Overload on the new lane](overload-on-the-new-lane.md)
 - [Four reviews of streams, certificates, the new lane and pinned pulls](four-reviews-of-streams-certificates-and-the-new-lane.md)
 - [The new lane under the endpoint](the-new-lane-under-the-endpoint.md)
