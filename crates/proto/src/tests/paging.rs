@@ -300,15 +300,17 @@ fn a_call_that_is_cancelled_or_loses_its_server_amid_its_page_ends_truly_and_fre
     }
 }
 
+/// A response whose server can tell when it has been given back.
+struct Lent(Bytes, #[expect(dead_code)] Arc<()>);
+impl AsRef<[u8]> for Lent {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
 /// P22. The first round of each takes the bulk lane, and the second comes as pages.
 #[test]
 fn a_server_that_lends_from_a_bounded_pool_gets_each_response_back_while_other_calls_wait_for_it() {
-    struct Lent(Bytes, #[expect(dead_code)] Arc<()>);
-    impl AsRef<[u8]> for Lent {
-        fn as_ref(&self) -> &[u8] {
-            &self.0
-        }
-    }
     for (pool, calls, is_step) in [(1, 8, true), (4, 12, true), (4, 12, false), (16, 100, true)] {
         let (mut network, lent) = (Network::new(2), Arc::new(()));
         for _ in 0..2 {
@@ -359,4 +361,20 @@ fn pages_on_a_very_slow_link_are_not_sent_twice_for_long() {
     network.run(3_000 * MS);
     (0..2).for_each(|_| _ = pull_all(&mut network, &[1_000_000], Duration::ZERO));
     assert_eq!(counters(&network).pages_received, 2);
+}
+
+#[test]
+fn a_lent_response_is_given_back_though_its_acknowledgement_is_lost() {
+    let (mut network, lent) = (network_that_expects(1, PAGE), Arc::new(()));
+    let [_waiting, second] = [0, 0].map(|_| pull(&mut network, 1, 0, PAGE).0);
+    network.run(100 * US);
+    let response = Answer::Response(Bytes::from_owner(Lent(payload(PAGE), lent.clone())).into());
+    network.hosts[1].express.answer(network.now, network.executed[1].1.id, response);
+    network.script = Box::new(|packet| if packet.is_callers { Vec::new() } else { on_time() });
+    network.run(5 * MS);
+    assert!(network.has_ended(second));
+    network.script = Box::new(|_| on_time());
+    network.run(500 * MS);
+    let is_back = || assert_eq!(Arc::strong_count(&lent), 1, "it is still lent");
+    lanebreak_test_support::expect_failure("bug-a-lost-ack-keeps-a-lent-response", "still lent", is_back);
 }
