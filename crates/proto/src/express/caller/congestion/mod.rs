@@ -231,7 +231,7 @@ impl Controller {
         let reorders = peer.reorders(now);
         let sample = if now < peer.narrows_until { sample.without_losses() } else { sample };
         if sample.were_late && peer.window.overflows(now) {
-            peer.window.reopen();
+            peer.window.forget_overflow();
         }
         let is_busy = own.wait.is_some() || own.calls > BUSY_CALLS.max(all.calls / BUSY_PARTS);
         peer.window.estimate.on_release(now, sample.held, sample);

@@ -249,6 +249,14 @@ impl Window {
         self.deep_buffer = DeepBuffer::default();
     }
 
+    /// Undoes the cut for losses that have turned up. Behind a long queue, the cuts for delay stay.
+    pub fn forget_overflow(&mut self) {
+        match self.estimate.queue > LONG_TARGET {
+            true => (self.overflow, self.tight_until) = (None, Time(0)),
+            false => self.reopen(),
+        }
+    }
+
     /// Takes an answer whose delay and losses are not this window's concern.
     pub fn on_progress(&mut self, now: Time, sample: Sample, demand: Demand) {
         self.note_calm(now, sample, demand, OWN);
