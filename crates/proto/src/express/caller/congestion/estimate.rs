@@ -30,6 +30,8 @@ const STEADY_GAP: f32 = 0.05;
 const SMOOTH_RISE: f32 = 0.02;
 /// An answer is delayed if it takes this much longer than twice the usual queue explains.
 const DELAYED: f32 = 0.005;
+/// A queue delays one answer much like the last. Jitter makes them differ by over one part in this many.
+const SCATTER_PARTS: f32 = 4.0;
 
 /// Recent events a second.
 #[derive(Default)]
@@ -72,6 +74,8 @@ pub struct Estimate {
     /// The part of the latest round trip that has built up smoothly.
     pub filled: f32,
     pub latest_rtt: f32,
+    /// How far one round trip has lately been from the next.
+    scatter: f32,
     /// When answers last began again, after none for [`RECENT_TIME`].
     resumed_at: Time,
 }
@@ -97,6 +101,9 @@ impl Estimate {
         self.path = if sample.is_new { nearest } else { least_rtt };
         self.samples += sample.calls;
         let rise = rtt - std::mem::replace(&mut self.latest_rtt, rtt);
+        if !self.is_quick(rtt.min(rtt - rise)) {
+            self.scatter += (rise.abs() - self.scatter) * weight / 2.0;
+        }
         if rise < SMOOTH_RISE {
             self.filled = (self.filled + rise).max(0.0);
         }
@@ -127,6 +134,11 @@ impl Estimate {
     /// The present delay has turned out not to depend on what is sent.
     pub fn accept_queue(&mut self) {
         self.usual_queue = self.queue;
+    }
+
+    /// Whether the delay differs so much from one answer to the next that it is no queue.
+    pub fn is_jitter(&self) -> bool {
+        self.queue > DELAYED && SCATTER_PARTS * self.scatter > self.queue
     }
 
     pub fn queue_in(&self, sample: Sample) -> f32 {

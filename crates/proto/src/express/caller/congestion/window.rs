@@ -208,7 +208,7 @@ impl Window {
     pub fn close_if_full(&mut self, now: Time) {
         if !self.has_room_for_step() && now >= self.batch.0 && !self.overflows(now) {
             let gap =
-                (self.estimate.queue.min(self.estimate.latest_rtt) / BATCHES_PER_QUEUE).min(MAX_BATCH_GAP);
+                (self.estimate.queue / BATCHES_PER_QUEUE).min(MAX_BATCH_GAP);
             self.batch = (now + Duration::from_secs_f32(gap), self.used + self.reserved);
         }
     }
@@ -287,6 +287,9 @@ impl Window {
         let is_usual_rate_lost = is_too_much && self.estimate.falls_short(now);
         let usual_times = if is_usual_rate_lost { 0.0 } else { USUAL_TIMES };
         let floor = usual_times * self.estimate.usual_slots() + spare;
+        if !role.keeps_usual_rate && now < self.tight_until && self.estimate.is_jitter() {
+            self.estimate.accept_queue();
+        }
         self.note_losses(now, sample, demand, role);
         let headroom = self.note_delay(now, sample, wait, floor, role);
         let aimd_share = self.aimd_share(now, wait);
