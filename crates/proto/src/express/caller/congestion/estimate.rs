@@ -32,6 +32,8 @@ const SMOOTH_RISE: f32 = 0.02;
 const DELAYED: f32 = 0.005;
 /// A queue delays one answer much like the last. Jitter makes them differ by over one part in this many.
 const SCATTER_PARTS: f32 = 4.0;
+/// A shorter delay may be that of a shallow buffer, which fills and drains between answers.
+const LEAST_JITTER: f32 = 0.012;
 
 /// Recent events a second.
 #[derive(Default)]
@@ -73,7 +75,7 @@ pub struct Estimate {
     usual_span: f32,
     /// The part of the latest round trip that has built up smoothly.
     pub filled: f32,
-    pub latest_rtt: f32,
+    latest_rtt: f32,
     /// How far one round trip has lately been from the next.
     scatter: f32,
     /// When answers last began again, after none for [`RECENT_TIME`].
@@ -138,7 +140,7 @@ impl Estimate {
 
     /// Whether the delay differs so much from one answer to the next that it is no queue.
     pub fn is_jitter(&self) -> bool {
-        self.queue > DELAYED && SCATTER_PARTS * self.scatter > self.queue
+        self.queue > LEAST_JITTER && SCATTER_PARTS * self.scatter > self.queue
     }
 
     pub fn queue_in(&self, sample: Sample) -> f32 {

@@ -28,6 +28,8 @@ const TIGHT_TARGET: [f32; 3] = [0.002, 0.025, 0.015];
 const TIGHT_FOR: Duration = Duration::from_secs(3);
 /// It rises above a queue that has kept many calls behind one slot, through so many answers without a loss.
 const STARVED_ANSWERS: u8 = 4;
+/// A shared window that holds many calls behind fewer slots than this takes jitter for its usual queue.
+const NEARLY_SHUT: f32 = 4.0;
 /// No delay holds a window below so many times what its usual rate needs, and one slot more. After an overflow the shared window has three fewer.
 const USUAL_TIMES: f32 = 1.4;
 const SPARE_SLOTS: [f32; 2] = [1.0, -3.0];
@@ -207,8 +209,7 @@ impl Window {
     /// Has the next steps wait for company, if the window is full behind a queue, as in Nagle's algorithm. They then share packets.
     pub fn close_if_full(&mut self, now: Time) {
         if !self.has_room_for_step() && now >= self.batch.0 && !self.overflows(now) {
-            let gap =
-                (self.estimate.queue / BATCHES_PER_QUEUE).min(MAX_BATCH_GAP);
+            let gap = (self.estimate.queue / BATCHES_PER_QUEUE).min(MAX_BATCH_GAP);
             self.batch = (now + Duration::from_secs_f32(gap), self.used + self.reserved);
         }
     }
@@ -287,7 +288,8 @@ impl Window {
         let is_usual_rate_lost = is_too_much && self.estimate.falls_short(now);
         let usual_times = if is_usual_rate_lost { 0.0 } else { USUAL_TIMES };
         let floor = usual_times * self.estimate.usual_slots() + spare;
-        if !role.keeps_usual_rate && now < self.tight_until && self.estimate.is_jitter() {
+        let is_nearly_shut = yields && self.limit < NEARLY_SHUT && demand.calls >= role.starved_calls;
+        if is_nearly_shut && !self.overload.is_on() && self.estimate.is_jitter() {
             self.estimate.accept_queue();
         }
         self.note_losses(now, sample, demand, role);
