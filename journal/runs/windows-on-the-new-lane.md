@@ -32,7 +32,7 @@ Goodput is a point lower in most, probably since headers are larger. The P99 of 
 | `saturate`, the same | 48.6 ms | 59.1 ms |
 | `machines-main`, the same | 5.2 ms | 6.1 ms |
 | `machines-main`, P99 of a step | 8.1 ms | 6.9 ms |
-| `relapse`, errors | 34 | 49 |
+| `relapse`, errors | 34 | 50 |
 | `rack-loss`, errors | 2 | 5 |
 | `crash`, errors | 224 | 0 |
 | `steps-kill`, errors | 7 | 3 |

@@ -1,6 +1,6 @@
 # Steps that waited for one peer hid the losses of the others
 
-Found as: a trace of [steps that were shed in part](bug-a-step-can-be-shed-in-part.md)
+Found as: a trace of [steps that were shed in part](../open/bug-a-step-can-be-shed-in-part.md)
 
 ## How it showed
 

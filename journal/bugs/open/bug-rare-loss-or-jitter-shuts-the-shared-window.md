@@ -28,6 +28,6 @@ A peer's window tolerates more loss while backing off is in vain. The same rule 
 
 ## Test
 
-What is left is loss of 10 to 20% amid jitter. `fitting:27` and `fitting:44` show it, and fail 2,625 calls at bcfcbf23. Unrelated changes have since moved that between 1,768 and 3,095. They are an expected failure in `lab/sim/tests/sim/fitting.rs`.
+What is left is loss of 10 to 20% amid jitter. `fitting:27` and `fitting:44` show it, and fail 2,625 calls at bcfcbf23. Unrelated changes moved that between 1,768 and 3,095. A nearly shut window now takes a scattered delay for jitter, which cures `fitting:44`, and leaves the 1,569 of `fitting:27`. They are an expected failure in `lab/sim/tests/sim/fitting.rs`.
 
     cargo test -p lanebreak-sim --test sim heavy_loss_amid_jitter_in_front

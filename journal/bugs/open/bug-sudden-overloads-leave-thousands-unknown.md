@@ -19,7 +19,7 @@ Callers offer one port 6,000 calls a second, and it then falls to 2,000. About 2
 
 An exactly paced overload of an uplink to twelve peers leaves about 3,700 unknown in both. With peers drawn at random it leaves 12.
 
-An independent review showed it on real processes (record-6). Four callers offered 6,000 calls a second, and the port fell from 100 to 18 Mbit/s. Of 23,241 failures, 9,363 were unknown. Of 9,000 steps, 2,865 failed whole and 1,936 [in part](../fixed/bug-a-step-can-be-shed-in-part.md).
+An independent review showed it on real processes (record-6). Four callers offered 6,000 calls a second, and the port fell from 100 to 18 Mbit/s. Of 23,241 failures, 9,363 were unknown. Of 9,000 steps, 2,865 failed whole and 1,936 [in part](bug-a-step-can-be-shed-in-part.md).
 
 ## Cause
 

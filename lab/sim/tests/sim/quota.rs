@@ -1,7 +1,7 @@
 //! Hosts that have less processor time than their calls need.
 
 use lanebreak_test_support::expect_excess;
-use lanebreak_workload::{Action, Topology};
+use lanebreak_workload::{Action, Outcome, Topology};
 
 use crate::loads::{Load, Steps, assert_no_errors, rack};
 
@@ -20,6 +20,18 @@ fn mesh(name: &'static str, calls_per_s: u64, throttled: u32) -> Load {
 #[test]
 fn a_mesh_with_one_throttled_host_fails_no_call() {
     expect_excess(BUG, "calls failed", mesh("quota", 24_000, 1).most_failed(), 0..=75_000);
+}
+
+/// P25.
+#[test]
+fn steps_that_call_a_throttled_host_are_shed_whole_or_not_at_all() {
+    let (workload, history) = mesh("quota", 24_000, 1).run(1);
+    let calls = Vec::from_iter(workload.trace.iter().zip(&history.calls));
+    let steps = calls.chunk_by(|a, b| a.0.step == b.0.step).filter(|step| {
+        step.iter().any(|(_, call)| call.outcome == Outcome::NotExecuted)
+            && step.iter().any(|(_, call)| !call.outcome.is_error())
+    });
+    expect_excess("bug-a-step-can-be-shed-in-part", "steps were shed in part", steps.count(), 0..=9_000);
 }
 
 #[test]

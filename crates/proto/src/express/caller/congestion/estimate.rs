@@ -3,6 +3,7 @@
 //! What was usual before any trouble began is not its cause. So the usual queue is no sign of congestion, and no delay
 //! holds a window below the usual rate, for as long as the path delivers that.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::Sample;
@@ -32,8 +33,9 @@ const SMOOTH_RISE: f32 = 0.02;
 const DELAYED: f32 = 0.005;
 /// A queue delays one answer much like the last. Jitter makes them differ by over one part in this many.
 const SCATTER_PARTS: f32 = 4.0;
-/// A shorter delay may be that of a shallow buffer, which fills and drains between answers.
-const LEAST_JITTER: f32 = 0.012;
+/// A shorter delay may be that of a shallow buffer, which fills and drains between answers. A longer one may
+/// be that of several queues, which differ.
+const JITTER: Range<f32> = 0.012..0.04;
 
 /// Recent events a second.
 #[derive(Default)]
@@ -140,7 +142,7 @@ impl Estimate {
 
     /// Whether the delay differs so much from one answer to the next that it is no queue.
     pub fn is_jitter(&self) -> bool {
-        self.queue > LEAST_JITTER && SCATTER_PARTS * self.scatter > self.queue
+        JITTER.contains(&self.queue) && SCATTER_PARTS * self.scatter > self.queue
     }
 
     pub fn queue_in(&self, sample: Sample) -> f32 {

@@ -1,34 +1,0 @@
-# A step can be shed in part
-
-Found as: an independent review, journal-57 and record-6
-
-Kind: Restarts, failover and the rest
-
-Users see: In an overload of short calls, some of a step's calls can run while others end *not executed*.
-
-## How it showed
-
-Steps of 12 calls go to one peer, whose port narrows to a third of their rate. Nine steps had both outcomes (P25). With one call for each of 12 peers, none had.
-
-## Cause
-
-By reading, a step is admitted whole, but its calls leave only as their peer's window lets them. Those that have not left a round trip before their deadline end there.
-
-## What was tried
-
-[Overloads are now proven sooner](../../decisions/a-host-that-is-short-of-time.md), so steps seldom leave at their last moment. That load has no such step, and record-6 has 7 of 9,000, for 1,936.
-Exactly paced steps to three peers had 1,222, since [waiting steps hid two peers' losses](bug-waiting-steps-hid-a-peers-losses.md). They now have none, but those to two peers have 25 of 4,500, and those to six have 12.
-
-Giving the rest of a step twice its peer's window near the deadline made 28 of the nine. Exempting a step only for peers that have no queue left the 1,222 as they were.
-
-Admitting a step only when its window holds all of it would never admit one that is wider than the window.
-
-## Test
-
-An expected failure in `crates/proto/src/tests/sudden_overloads.rs`.
-
-    cargo test -p lanebreak-proto --lib shed_whole_or_not
-
-## Fix
-
-[A step starts](../../decisions/gates.md) only when every window that it needs has room, and its calls to one peer then leave as one bundle. No step of the tests is shed in part, and they are ordinary tests.
