@@ -4,7 +4,16 @@ These are the figures for [windows beside gates](../decisions/windows-beside-gat
 
 ## The scoreboard
 
-**The held-out seeds were not run.** This is the quick set of tuning seeds, for ordinary loads, on the first port. Later rules changed it, and it was not run again.
+**Only the quick set of held-out seeds was run**, once, at fb062b9f: 160 ordinary loads. It has more errors and unknown outcomes than the old lane, though fewer failing loads and bystanders.
+
+| | Old lane | fb062b9f |
+|---|---|---|
+| Failing loads | 11 | 9 |
+| Errors | 61 | 411, of which `recovery` has 410 |
+| Bystanders | 4,348 | 3,110 |
+| Unknown outcomes | 14,154 | 14,718 |
+
+The next table is the quick set of tuning seeds, for ordinary loads, on the first port. Later rules changed it, and it was not run again.
 
 | | bcfcbf23 | First port |
 |---|---|---|
