@@ -2,6 +2,7 @@
 
 ## Since bcfcbf23
 
+- [The one lane beside the release](the-one-lane-beside-the-release.md)
 - [The planted bugs, in the lane of bundles](planted-bugs-in-the-lane-of-bundles.md)
 - [The check of tests after the old lane](the-check-of-tests-after-the-old-lane.md)
 - [Where the time goes](where-the-time-goes.md)

@@ -61,3 +61,33 @@ The first 13 rows of `scripts/bench-bulk 4 4 1500 200`. A dash is a load that th
 | 64 MB | 35.8, 30.1, 38.7 | 4.46, 3.56, 5.09 | 32.6, 33.4, 35.3 | 4.77, 4.48, 4.01 | 1.0: met |
 
 Pushes were not measured.
+
+## Calls and overload
+
+A second set of three runs, of 9bc6159f only. The release's figures are quoted from the issues, and were not measured again.
+Each command follows `unshare -Ur lanebreak`. Ratios are over TCP's in the same run.
+
+| Command | Figure | Release | 9bc6159f | Target |
+|---|---|---|---|---|
+| `mesh saturated --milliseconds 2000` | Calls a second | 0.5 | 1.22, 1.10, 1.18 | 1.6: missed |
+| | In millions | | 3.22, 2.91, 3.04 | |
+| The same with `--owners` | Calls a second | | 1.40, 1.29, 1.20 | 2.0: missed |
+| | Over TCP with owners | | 1.34, 1.39, 1.26 | |
+| `mesh busy --milliseconds 2000` | CPU a call | 1.21 | 1.02, 1.02, 1.02 | 0.85: missed |
+| | Step P99 | 1.7 | 0.97, 1.44, 0.97 | 1.0: met in two runs |
+| | Step P50 | | 1.27, 1.40, 1.25 | |
+| `mesh overload --blocking --light 20 --times 2,4 --transport lanebreak` | Good calls a second, at 2 times | 27% | 4,018, 3,866, 4,091 | 90% of the best rate: see below |
+| | At 4 times | 16% | 3,984, 3,940, 4,054 | |
+| | P99 at 2 times, ms | | 239, 259, 283 | 300: met |
+| | At 4 times | | 295, 241, 250 | 300: met |
+| | Unknown outcomes, and the light caller's losses | | none | none: met |
+| `mesh crowded --hosts 48 --cores 3 --rate 140000 --times 1,2 --transport lanebreak` | Failed calls at 140,000 a second | | 0, 0, 0 | none: met |
+| | Share of that rate kept at twice the load | 37 to 71% | 24%, 37%, 41% | 85%: missed |
+| | Unknown outcomes there | | 61,600, 69,554, 67,264 | |
+| `figures pages-10 --quick --transports lanebreak` | Failed calls | | 0, 0, 0 | |
+| | Flood P99, us | | 2,875, 3,835, 3,490 | twice the quiet one, which was not recorded |
+| | Dropped, % | | 0.76, 0.99, 1.14 | 0.1, at a port of 1 MB |
+| | Goodput, Gbit/s | | 7.89, 8.06, 8.15 | |
+
+- The overloaded server keeps 98% or more of the better of its two rates. It was not run at its capacity, so its best rate may be higher: the good calls are 77 to 82% of the 5,000 that handlers of 200 us allow.
+- The release's 37 to 71% in the crowded mesh is of its own capacity, on another rig, so it is not the same load.
