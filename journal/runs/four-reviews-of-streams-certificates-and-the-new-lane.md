@@ -6,7 +6,7 @@ Each was by somebody who had written none of the code, with the system's own pro
 |---|---|---|---|
 | Streams, `srv:` and `lbgrpc` | About 100,000 streams through 102 faults, and 81,000 gRPC calls | 6, all mended | A stream that had timed out ended cleanly, if its Go handler returned at `ctx.Done()` |
 | Certificates | 137,546 calls through 216 renewals, 12 changes of CA and 32 other faults, on both lanes | 12, all mended. The last two cures were not checked again | A resumed transfer lost the check of its server's name. Two kinds of CRL also revoked nobody |
-| The driver and the new lane | 6.1 million calls through 511 faults. 30 of the audit's 76 scenes, shortened, on both lanes | 3, of which [one is open](../decisions/the-new-lane.md#what-keeps-it-from-being-the-default) | [A false *not executed*](../bugs/fixed/bug-a-late-report-of-one-push-was-taken-for-its-neighbours.md), on the new lane |
+| The driver and the new lane | 6.1 million calls through 511 faults. 30 of the audit's 76 scenes, shortened, on both lanes | 3, of which [one is open](../decisions/the-new-lane.md#what-kept-it-from-being-the-default) | [A false *not executed*](../bugs/fixed/bug-a-late-report-of-one-push-was-taken-for-its-neighbours.md), on the new lane |
 | Pinned pulls | 23 scenes | 4, all mended | All four delivered a version that had been written to during its pull. bcfcbf23 was right in the cases of two |
 
 No review saw a call run twice, or a wrong byte. **Every review of pinned pulls so far has found a wrong success**, and the four cures have not been reviewed.
