@@ -91,3 +91,16 @@ Each command follows `unshare -Ur lanebreak`. Ratios are over TCP's in the same 
 
 - The overloaded server keeps 98% or more of the better of its two rates. It was not run at its capacity, so its best rate may be higher: the good calls are 77 to 82% of the 5,000 that handlers of 200 us allow.
 - The release's 37 to 71% in the crowded mesh is of its own capacity, on another rig, so it is not the same load.
+
+## The main job again, on a calm host
+
+The runs of the main job above met stolen time. These six runs of each, in turn, did not. They compare 39294841 with the same code less [the send thread that polls](../decisions/send-threads-read-the-answers.md), which stays.
+
+| | With it | Without |
+|---|---|---|
+| Flood P99, us | 1,219; 1,159; 1,180; 1,334; 1,251; 1,170 | 1,251; 1,572; 1,348; 1,389; 1,161; 1,282 |
+| `tcp-careful`'s, in the same runs | 2,366; 2,604; 3,500; 2,893; 3,332; 1,814 | 3,326; 4,401; 3,279; 3,176; 3,977; 2,189 |
+| CPU a step, us | 1,580 to 1,720 | 1,433 to 1,590 |
+| Goodput, Gbit/s | 8.86 to 9.07 | 8.92 to 9.07 |
+
+So the ratio to TCP is 0.34 to 0.64, with a median of 0.45, for a target of 0.33. TCP's own P99 varies more than ours.

@@ -57,7 +57,15 @@ def test_a_virtual_address_with_an_alias(network: Network) -> None:
     Trial(network, VIRTUAL_IP, alias=True).everything()
 
 
-def test_a_virtual_address_whose_backend_moves_while_old_flows_stay_tracked(network: Network) -> None:
+# It shows in about one run of three, so the mark is not strict.
+MOVED = pytest.mark.xfail(reason="bug-the-fallback-fails-a-push-after-a-backend-moves", raises=AssertionError)
+
+
+@pytest.mark.parametrize("falls_back", ["false", pytest.param("true", marks=MOVED)])
+def test_a_virtual_address_whose_backend_moves_while_old_flows_stay_tracked(
+    network: Network, monkeypatch: pytest.MonkeyPatch, falls_back: str
+) -> None:
+    monkeypatch.setenv("LANEBREAK_TCP_FALLBACK", falls_back)
     lead_the_virtual_address_to(network, "10.2.0.2")
     trial = Trial(network, VIRTUAL_IP, alias=True)
     trial.everything()

@@ -137,3 +137,7 @@ At 0.3 and 0.5 of that load it carried 1.5 and 1.6 Gbit/s, though the hypervisor
 
 The profile is flat. Bulk threads had 44% of the samples, and the kernel 57%. The dearest functions were the kernel's `finish_task_switch` (8%) and its unlocking (8%), and the cipher took 4%.
 In record-4 a push that finishes costs about 20 switches of threads, and 3 over TCP. Six of those are of the server's workers. Only cheaper pushes can close that gap.
+
+## On the lane of bundles
+
+Four runs of five on four calm cores now fail no call, and the other failed 6,493. So the test no longer demands that the bug shows.
