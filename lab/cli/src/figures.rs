@@ -54,6 +54,9 @@ pub struct Arguments {
     /// Put the tables into this Markdown file, between `<!-- figures NAME -->` and `<!-- end -->`, and the charts beside it
     #[arg(long, value_name = "FILE")]
     into: Option<PathBuf>,
+    /// Start each run under this program, such as `lab/timeline/record` or `env`, and keep its CSV files
+    #[arg(long, value_name = "PROGRAM")]
+    under: Option<PathBuf>,
     /// More flags for `lab`, such as `--hosts tuned`
     #[arg(last = true, value_name = "FLAG")]
     flags: Vec<String>,
@@ -74,6 +77,7 @@ impl Arguments {
             quick: self.quick,
             simulated: self.simulated,
             resume: self.resume,
+            under: self.under.clone(),
             flags: self.flags.clone(),
         };
         let named = Vec::from_iter(self.names.iter().flat_map(|name| Experiment::matching(name)));

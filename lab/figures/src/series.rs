@@ -1,7 +1,7 @@
 //! Runs the entrants in turn, round by round, so that a bad minute on the machine does not fall on one of them.
 //!
 //! A run leaves its reports and its measures in `OUT/EXPERIMENT/ENTRANT-N`. Its CSV files, tens of megabytes, are kept
-//! only if it broke a promise.
+//! only if it broke a promise, or ran [under](Series::under) another program.
 
 use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -53,6 +53,8 @@ pub struct Series {
     pub resume: bool,
     /// No run is begun that might not end by then.
     pub deadline: Option<Instant>,
+    /// A program that starts each run, such as a tracer. The run's command is its arguments.
+    pub under: Option<PathBuf>,
     /// More flags for `lanebreak lab`.
     pub flags: Vec<String>,
 }
@@ -95,6 +97,7 @@ impl Series {
                     entrant,
                     command,
                     flags: &flags,
+                    under: self.under.as_ref(),
                     seed,
                     dir,
                 };
@@ -125,6 +128,7 @@ struct Run<'a> {
     entrant: &'a Entrant,
     command: &'a str,
     flags: &'a [&'a str],
+    under: Option<&'a PathBuf>,
     seed: u64,
     dir: PathBuf,
 }
@@ -149,11 +153,12 @@ impl Run<'_> {
         let _ = [&report_file, &measures_file].map(fs::remove_file);
         self.workload.write(dir)?;
 
-        let mut lab = Command::new(program);
+        let mut lab = Command::new(self.under.unwrap_or(program));
+        lab.args(self.under.map(|_| program));
         lab.arg(self.command).arg(dir).arg("--out").arg(dir).args(self.flags);
         lab.args(["--transport", transport, "--seed", &self.seed.to_string()]).stdin(Stdio::null());
         let before = Ticks::read()?;
-        let output = lab.output().with_context(|| format!("cannot run {}", program.display()))?;
+        let output = lab.output().with_context(|| format!("cannot run {}", lab.get_program().display()))?;
         let steal_percent = Ticks::read()?.steal_percent_since(&before);
         ensure!(report_file.exists(), "{lab:?} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
 
@@ -164,7 +169,7 @@ impl Run<'_> {
             measures.set(Measure::WholeSteps, whole_percent);
         }
         fs::write(measures_file, format!("{}{measures}", self.heading()))?;
-        if measures.get(Measure::Broken) == Some(0.0) {
+        if measures.get(Measure::Broken) == Some(0.0) && self.under.is_none() {
             ["trace.csv", "calls.csv", "executions.csv"]
                 .iter()
                 .try_for_each(|file| fs::remove_file(dir.join(file)))?;

@@ -35,6 +35,7 @@ pub fn gather(workload: &Workload, mut cluster: Cluster, events: Vec<Event>) -> 
 
     let mut history = ledger.history(workload, events);
     history.counters.peak_host_rss_bytes = peak_host_rss_bytes;
+    history.counters.details.insert("zero_ns".into(), zero_ns);
     history.counters.neighbour_gbps = neighbours.gbps(workload, &history, zero_ns);
     let deliveries = match &mut cluster.rack {
         Rack::Process { .. } => {

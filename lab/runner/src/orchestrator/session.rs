@@ -82,7 +82,6 @@ impl Session<'_> {
         let clock =
             TraceClock { zero_ns: monotonic_ns() + 50 * MS + 100 * US * self.cluster.hosts.len() as u64 };
         self.cluster.ledger.notices.zero_ns.store(clock.zero_ns, Relaxed);
-        let _ = std::fs::write("/tmp/bulk/zero", clock.zero_ns.to_string());
         self.cluster.rack.switches().iter().for_each(|switch| switch.panel.measure_lag_from(clock.zero_ns));
         self.cluster.ledger.notices.stage.raise(Stage::Run);
         self.bar.set_message("running");
