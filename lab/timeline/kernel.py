@@ -80,7 +80,7 @@ class Trace:
             elif kind == "sock_send_length" and states and states[-1][1] == SENDING:
                 states.append((at, RUNNING, core))
             elif kind == "sock_recv_length" and name not in BULK and (it := READ.search(text)):
-                self.is_tcp |= it[2] == "0x6"
+                self.is_tcp |= it[2] == "IPPROTO_TCP"
                 self.reads[int(event[2])].append((at, thread, it[1], int(it[3])))
             elif kind == "net_dev_queue" and (it := PACKET.search(text)):
                 if it[1] == "eth0":
