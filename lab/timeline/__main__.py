@@ -112,7 +112,7 @@ def main() -> None:
             print_paths(runs, arguments.quiet)
         else:
             print_handlers(runs)
-    except OSError as error:
+    except FileNotFoundError as error:
         parser.error(str(error))
 
 

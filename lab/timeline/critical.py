@@ -49,7 +49,7 @@ def follow(trace: Trace, step: Step) -> Path | None:
         ("server", out.reader, out.arrived, out.read),
         ("server", back.sender, out.read, back.sent),
         ("caller, back", back.reader, back.arrived, back.read),
+        ("caller, ending", back.reader, back.read, step.ended),
     ):
         causes.update({f"{where}: {cause}": ns for cause, ns in trace.explain(thread, since, until).items()})
-    causes["caller, back: from the last read until the task resumes"] = step.ended - back.read
     return Path(step, times, last, causes)

@@ -17,7 +17,8 @@ READ = re.compile(r"address = (\w+), family = AF_INET protocol = (\w+), length =
 UDP_HEADERS, TCP_HEADERS = 42, 66
 # The threads of Lanebreak and of the lab's TCP that move long messages.
 BULK = {"lb-bulk", "peer"}
-KINDS = {"tokio-rt-worker": "a Tokio worker", "checker": "the lab's checker", "issuer": "the lab's issuer"}
+WORKER = "tokio-rt-worker"
+KINDS = {WORKER: "a Tokio worker", "checker": "the lab's checker", "issuer": "the lab's issuer"}
 RUNNING, SENDING, RUNNABLE, ASLEEP, BLOCKED = range(5)
 
 
@@ -47,6 +48,9 @@ class Trace:
         self.packets: list[Packet] = []
         self.is_tcp = False
         self._parse(path, zero)
+        self.workers: dict[int, list[int]] = defaultdict(list)
+        for thread in (thread for thread, name in self.names.items() if name == WORKER):
+            self.workers[self.process[thread]].append(thread)
         self.host = self._hosts_of_processes()
         self.flows: dict[tuple[int, int], list[Packet]] = defaultdict(list)
         for packet in self.packets:
@@ -138,26 +142,28 @@ class Trace:
         return KINDS.get(name, "a busy loop" if name.startswith("busy") else "another program")
 
     def explain(self, thread: int, since: int, until: int) -> Counter[str]:
-        """What kept `thread` from acting before `until`. Where it slept, this follows the thread that woke it."""
+        """What kept `thread` from acting before `until`. Where it slept, the work was with the thread that woke it,
+        or else with a worker of the same process that was awake."""
         causes: Counter[str] = Counter()
-        core = waker = 0
+        process, waker = self.process[thread], 0
         while until > since:
-            states = self.states[thread]
-            index = bisect_left(states, (until,)) - 1
-            at, state, other = states[index] if index >= 0 else (since, RUNNING, 0)
-            if state >= ASLEEP and waker and self.process.get(waker) == self.process[thread]:
-                thread, waker = waker, 0
-                continue
-            at = max(at, since)
+            others = [waker] * (self.process.get(waker) == process) + self.workers[process]
+            thread = next((it for it in [thread, *others] if self._state(it, until)[1] != ASLEEP), thread)
+            at, state, other, core = self._state(thread, until)
+            at, waker = max(at, since), other if state == RUNNABLE else 0
             if state == RUNNABLE:
-                waker = other
                 self._explain_core(core, at, until, causes)
             else:
-                core, waker = other, 0
                 cause = {RUNNING: "computing", SENDING: "sending", ASLEEP: "asleep", BLOCKED: "on a kernel lock"}
                 causes[cause[state]] += until - at
             until = at
         return causes
+
+    def _state(self, thread: int, before: int) -> tuple[int, int, int, int]:
+        """The thread's entry in `states` just before that time, and the core that it got next."""
+        states = self.states[thread]
+        index = bisect_left(states, (before,))
+        return (*(states[index - 1] if index else (0, ASLEEP, 0)), states[index][2] if states[index:index + 1] else 0)
 
     def _explain_core(self, core: int, since: int, until: int, causes: Counter[str]) -> None:
         turns = self.cores[core]
