@@ -46,23 +46,34 @@ def typical_and_slowest(runs: Sequence[Sequence[Step]]) -> tuple[list[Step], lis
 
 def print_totals(runs: Sequence[Run]) -> None:
     for name, kind in (("Quiet", [run.quiet for run in runs]), ("Flood", [run.flood for run in runs])):
-        p50, p99 = ("; ".join(show(quantile((it.took for it in steps), q)) for steps in kind) for q in (0.5, 0.99))
+        p50, p99 = (
+            "; ".join(show(quantile((it.took for it in steps), q)) for steps in kind) for q in (0.5, 0.99)
+        )
         print(f"{name} steps, us: P50 {p50}, P99 {p99}")
     waves, topology = [wave for run in runs for wave in run.waves], runs[0].topology
     on_the_wire = waves[0].size * 8 * (topology["mtu"] + FRAMING) / (topology["mtu"] - HEADERS)
     ends = spread(([end - wave.issued for end in wave.ends] for wave in waves), 1e6)
-    print(f"Shards, ms (half; 90%; last): {ends}. The link needs {show(on_the_wire / topology['link_gbps'], 1e6)}\n")
+    print(
+        f"Shards, ms (half; 90%; last): {ends}. The link needs {show(on_the_wire / topology['link_gbps'], 1e6)}\n"
+    )
 
 
 def print_handlers(runs: Sequence[Run]) -> None:
     for run in runs:
         run.align_clocks()
     kinds = typical_and_slowest([run.flood for run in runs])
-    handled = [spread([it.handled - step.issued for it in step.shares.values()] for step in of) for of in kinds]
+    handled = [
+        spread([it.handled - step.issued for it in step.shares.values()] for step in of) for of in kinds
+    ]
     ended = [show(median(step.took for step in steps)) for steps in kinds]
-    table(("us (half; 90%; last)", "Typical", "Slowest 1%"), [("handler began", *handled), ("step ended", *ended)])
+    table(
+        ("us (half; 90%; last)", "Typical", "Slowest 1%"),
+        [("handler began", *handled), ("step ended", *ended)],
+    )
     last = Counter(max(step.shares, key=lambda host: step.shares[host].handled) for step in kinds[1])
-    print(f"Last of the slowest {len(kinds[1])}:", ", ".join(f"host {h} x{n}" for h, n in last.most_common(5)))
+    print(
+        f"Last of the slowest {len(kinds[1])}:", ", ".join(f"host {h} x{n}" for h, n in last.most_common(5))
+    )
 
 
 def print_paths(runs: Sequence[Run], quiet: bool) -> None:
@@ -100,8 +111,12 @@ def print_paths(runs: Sequence[Run], quiet: bool) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="lab/timeline", description=__doc__)
-    parser.add_argument("runs", nargs="+", type=Path, help="folders of runs of one transport, which are pooled")
-    parser.add_argument("--quiet", action="store_true", help="follow the steps of the quiet phases, not the flood's")
+    parser.add_argument(
+        "runs", nargs="+", type=Path, help="folders of runs of one transport, which are pooled"
+    )
+    parser.add_argument(
+        "--quiet", action="store_true", help="follow the steps of the quiet phases, not the flood's"
+    )
     arguments = parser.parse_args()
     try:
         runs = [Run(folder) for folder in arguments.runs]

@@ -106,7 +106,9 @@ class Trace:
         votes: dict[int, Counter[int]] = defaultdict(Counter)
         for packet in self.packets[::5]:
             first = bisect_left(reads, (packet.arrived,))
-            readers = (process for _, process, length in reads[first : first + 30] if length == self.payload(packet))
+            readers = (
+                process for _, process, length in reads[first : first + 30] if length == self.payload(packet)
+            )
             if packet.arrived and (process := next(readers, None)):
                 votes[packet.dst][process] += 1
         hosts = {counts.most_common(1)[0][0]: host for host, counts in votes.items()}
@@ -154,7 +156,12 @@ class Trace:
             if state == RUNNABLE:
                 self._explain_core(core, at, until, causes)
             else:
-                cause = {RUNNING: "computing", SENDING: "sending", ASLEEP: "asleep", BLOCKED: "on a kernel lock"}
+                cause = {
+                    RUNNING: "computing",
+                    SENDING: "sending",
+                    ASLEEP: "asleep",
+                    BLOCKED: "on a kernel lock",
+                }
                 causes[cause[state]] += until - at
             until = at
         return causes
@@ -163,7 +170,10 @@ class Trace:
         """The thread's entry in `states` just before that time, and the core that it got next."""
         states = self.states[thread]
         index = bisect_left(states, (before,))
-        return (*(states[index - 1] if index else (0, ASLEEP, 0)), states[index][2] if states[index:index + 1] else 0)
+        return (
+            *(states[index - 1] if index else (0, ASLEEP, 0)),
+            states[index][2] if states[index : index + 1] else 0,
+        )
 
     def _explain_core(self, core: int, since: int, until: int, causes: Counter[str]) -> None:
         turns = self.cores[core]

@@ -52,7 +52,10 @@ class Run:
         steps: dict[str, Step] = {}
         waves: dict[str, Wave] = {}
         for row, call in zip(rows(folder / "trace.csv"), rows(folder / "calls.csv"), strict=True):
-            issued, ended = int(call["issued_ns"]), int(call["ended_ns"]) if call["outcome"] == "ok" else NEVER
+            issued, ended = (
+                int(call["issued_ns"]),
+                int(call["ended_ns"]) if call["outcome"] == "ok" else NEVER,
+            )
             sizes = int(row["request_bytes"]), int(row["response_bytes"])
             if row["step"]:
                 step = steps.setdefault(row["step"], Step(issued))

@@ -39,6 +39,9 @@ pub struct Arguments {
     /// Multiplies the links and the load [default: what this machine's cores can carry]
     #[arg(long, value_name = "FACTOR", value_parser = parse_scale)]
     scale: Option<f64>,
+    /// Put each host in an ordinary pod: stock socket buffers, an MTU of 1,410, 5 Gbit/s a flow and its own /dev/shm
+    #[arg(long, conflicts_with = "simulated")]
+    pod: bool,
     /// Run Lanebreak in the simulator, set up to be like the lab, to see whether the two agree
     #[arg(long, conflicts_with = "transports")]
     simulated: bool,
@@ -75,6 +78,7 @@ impl Arguments {
                 .or(self.simulated.then_some(1.0))
                 .map_or_else(|| Machine::claim().map(|machine| machine.scale()), Ok)?,
             quick: self.quick,
+            pod: self.pod,
             simulated: self.simulated,
             resume: self.resume,
             under: self.under.clone(),

@@ -46,6 +46,9 @@ impl From<HostsName> for Hosts {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let workload = self.scenario.load(1.0)?;
+        if workload.topology.flow_gbps.is_some() {
+            return Err(workload.refuse_key("flow_gbps", "`lab --rack kernel`").into());
+        }
         let dir = self.scenario.make_out_dir()?;
         let options = Options {
             seed: self.scenario.seed,

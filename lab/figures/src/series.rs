@@ -47,6 +47,8 @@ pub struct Series {
     pub scale: f64,
     /// Whether to run only the first round of a scenario that has several, or two waves of five.
     pub quick: bool,
+    /// Whether every host is in an [ordinary pod](lanebreak_runner::pod).
+    pub pod: bool,
     /// Whether the simulator stands in for the lab, with crowded cores and the same kind of port.
     pub simulated: bool,
     /// Whether to keep the runs in `out` that were asked the same.
@@ -83,6 +85,9 @@ impl Series {
         'rounds: for (round, seed) in (1..=self.runs).zip(self.seed..) {
             let (mut workload, case) =
                 experiment.workload(Size { seed, scale: self.scale, quick: self.quick })?;
+            if self.pod {
+                lanebreak_runner::pod::confine(&mut workload.topology, self.scale);
+            }
             if self.simulated {
                 let topology = &mut workload.topology;
                 (topology.kernel_ports, topology.crowded_cores) = (experiment.rack == "kernel", true);

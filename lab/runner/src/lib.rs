@@ -17,6 +17,7 @@ mod machine;
 mod network;
 mod orchestrator;
 mod placement;
+pub mod pod;
 mod process;
 mod socket_limit;
 mod transport;

@@ -106,7 +106,8 @@ fn run_once(
     rate: f64,
     print: &mut dyn FnMut(String),
 ) -> anyhow::Result<f64> {
-    let (options, mut reports) = (&mesh.options.overload, machine::run(&mesh.plans(contender, rate)?)?);
+    let (options, mut reports) =
+        (&mesh.options.overload, machine::run(&mesh.plans(contender, rate)?, mesh.options.pod)?);
     let light = options.light.and_then(|_| reports.pop());
     let mut report: Report = reports.into_iter().sum();
     print(format!("{contender:24} {}", report.goodput_row(light.as_ref(), options.burst.is_some())?));

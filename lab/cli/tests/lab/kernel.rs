@@ -51,6 +51,19 @@ fn no_link_is_faster_than_its_rate() {
 }
 
 #[test]
+fn no_flow_is_faster_than_its_limit() {
+    if !has_namespaces() {
+        return;
+    }
+    let mut workload = workload([Row { request_bytes: 4_000_000, ..call(0, 0, 1) }]);
+    (workload.topology.link_gbps, workload.topology.flow_gbps) = (10.0, Some(0.1));
+    let history = run(&workload, &["--rack", "kernel", "--transport", "tcp"]);
+    assert_all_ok(&history);
+    // The first megabyte is the burst.
+    assert!(latencies_ns(&history)[0] > 240 * MS, "{:?}", history.calls);
+}
+
+#[test]
 fn short_calls_pass_the_queue_that_a_neighbour_builds_unless_there_are_no_priorities() {
     if !has_namespaces() {
         return;

@@ -32,7 +32,7 @@ use tap::Taps;
 use wiring::Wiring;
 
 const NEEDS: &str = "the kernel rack needs root or `unshare -Ur`, iproute2, and a kernel with veth, HTB and the u32 \
-    filter (and for faults at a port, clsact, the bpf filter and mirred)";
+    filter (and for faults at a port, clsact, the bpf filter and mirred, and for `flow_gbps` IFB too)";
 const NOTE: &str = "The kernel was the rack. Each priority has a buffer of its own, nothing marks ECN, a batch of up to \
     64 KB is sent or dropped whole, and the ports' depths are sampled each millisecond.";
 

@@ -21,6 +21,11 @@ const FRAMING_BYTES: u64 = 38;
 const NO_RATE: &str = "rate 8bit burst 1";
 const QUANTUM: &str = "quantum 65536";
 
+/// A machine's flows are hashed among so many classes, so two may share a limit. It is prime.
+const FLOW_CLASSES: u32 = 61;
+const FLOW_BURST_BYTES: u64 = 1_000_000;
+const FLOW_QUEUE_BYTES: u64 = 131_072;
+
 /// Where a fault sends the packets that it takes, to be counted.
 #[derive(Clone, Copy, Debug)]
 pub enum Sink {
@@ -101,13 +106,48 @@ pub fn divert(device: &str, sink: Sink, percent: f64) -> String {
         (libc::BPF_RET, 0, u32::MAX),
         (libc::BPF_RET, 0, 0),
     ];
-    let bytecode = program.map(|(code, skip_if_true, operand)| format!(",{code} {skip_if_true} 0 {operand}"));
     let filter = format!(
-        "prio {} handle 1 bpf bytecode '{}{}' action mirred egress redirect dev {}",
+        "prio {} handle 1 {} action mirred egress redirect dev {}",
         sink as u8,
-        program.len(),
-        bytecode.concat(),
+        bpf(&program),
         sink.device()
     );
     ["ingress", "egress"].map(|way| format!("filter replace dev {device} {way} {filter}\n")).concat()
+}
+
+/// Holds each flow that enters the switch by `device` to `gbps`, in the queues of the IFB device `limiter`.
+pub fn limit_flows(device: &str, limiter: &str, gbps: f64) -> String {
+    use libc::{BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_LD, BPF_MISC, BPF_MOD, BPF_RET, BPF_W, BPF_X};
+    let load = |offset| (BPF_LD | BPF_W | BPF_ABS, 0, (libc::SKF_NET_OFF + offset) as u32);
+    let (address, ports, first_class) = (load(16), load(20), 0x1_0001);
+    let hash = [
+        address,
+        (BPF_MISC, 0, 0),
+        ports,
+        (BPF_ALU | BPF_ADD | BPF_X, 0, 0),
+        (BPF_ALU | BPF_MOD, 0, FLOW_CLASSES),
+        (BPF_ALU | BPF_ADD, 0, first_class),
+        (BPF_RET | BPF_A, 0, 0),
+    ];
+    let rate =
+        format!("rate {:.0}bit burst {FLOW_BURST_BYTES} cburst {FLOW_BURST_BYTES} {QUANTUM}", gbps * 1e9);
+    let mut commands = vec![format!("qdisc add dev {limiter} root handle 1: htb")];
+    for class in 1..=FLOW_CLASSES {
+        commands.push(format!("class add dev {limiter} parent 1: classid 1:{class:x} htb {rate}"));
+        commands.push(format!("qdisc add dev {limiter} parent 1:{class:x} bfifo limit {FLOW_QUEUE_BYTES}"));
+    }
+    commands.push(format!("filter add dev {limiter} parent 1: {}", bpf(&hash)));
+    // It comes after the faults' filters.
+    let (place, all) = (Sink::ALL.len() + 1, bpf(&[(BPF_RET, 0, u32::MAX)]));
+    commands.push(format!(
+        "filter add dev {device} ingress prio {place} {all} action mirred egress redirect dev {limiter}"
+    ));
+    commands.join("\n") + "\n"
+}
+
+/// A filter that runs a classic BPF program. Each instruction has its code, how many to skip if true, and its operand.
+fn bpf(program: &[(u32, u8, u32)]) -> String {
+    let bytecode =
+        program.iter().map(|(code, skip_if_true, operand)| format!(",{code} {skip_if_true} 0 {operand}"));
+    format!("bpf bytecode '{}{}'", program.len(), String::from_iter(bytecode))
 }

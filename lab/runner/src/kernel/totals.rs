@@ -74,11 +74,12 @@ impl Ports {
         Ok(ports)
     }
 
-    fn switch_drops(&self) -> u64 {
+    /// What the limits of flows drop is in no port's count.
+    fn switch_drops(&self, limits_flows: bool) -> u64 {
         let accounted = self.to_hosts.sent_packets + self.isolated.sent_packets + self.lost.sent_packets;
         // A dead host's TCP may still send a packet between one reading and the next.
         match self.switches.dropped_batches {
-            0 => 0,
+            0 if !limits_flows => 0,
             batches => self.nics.sent_packets.saturating_sub(accounted).max(batches),
         }
     }
@@ -100,7 +101,8 @@ pub fn add(
     let stacks = hosts.iter().map(|host| host.within(stack_counters)).collect::<io::Result<Vec<_>>>()?;
     let in_stacks = |name: &str| stacks.iter().filter_map(|stack| stack.get(name)).sum::<u64>();
 
-    counters.switch_drops = ports.switch_drops() + ports.nics.dropped_batches;
+    counters.switch_drops =
+        ports.switch_drops(wiring.topology.flow_gbps.is_some()) + ports.nics.dropped_batches;
     counters.kernel_drops = SOCKET_OVERFLOWS.into_iter().map(in_stacks).sum();
     let details = [
         ("packets_sent", ports.nics.sent_packets),

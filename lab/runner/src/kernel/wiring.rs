@@ -112,7 +112,7 @@ impl Wiring {
         let mut setup = Setup::new();
         for (device, config) in self.ports(router) {
             self.add_port(&mut setup, &device, config);
-            if self.has_sinks {
+            if self.has_sinks || self.topology.flow_gbps.is_some() {
                 setup.tc += &format!("qdisc add dev {device} clsact\n");
             }
         }
@@ -124,6 +124,13 @@ impl Wiring {
         }
         for host in self.fabric.hosts_in(router) {
             setup.add_route(&host_ip(host).to_string(), [port_to_host(self.machine_of(host).start)]);
+        }
+        if let Some(gbps) = self.topology.flow_gbps {
+            for host in self.machines_in(self.fabric.hosts_in(router)) {
+                let limiter = format!("flows{host}");
+                setup.ip += &format!("link add {limiter} up type ifb\n");
+                setup.tc += &shaping::limit_flows(&port_to_host(host), &limiter, gbps);
+            }
         }
         if self.fabric.racks > 1 {
             setup.add_route("default", self.uplinks(router));

@@ -29,6 +29,9 @@ impl RackKind {
             Self::Process if workload.topology.endpoints_per_machine.iter().any(|&count| count > 1) => {
                 Err(workload.refuse_key("endpoints_per_machine", "`lab --rack kernel` and `sim`"))
             }
+            Self::Process if workload.topology.flow_gbps.is_some() => {
+                Err(workload.refuse_key("flow_gbps", "`lab --rack kernel`"))
+            }
             Self::Process => Ok(()),
             Self::Kernel => KernelRack::check(workload),
         }

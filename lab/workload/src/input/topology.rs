@@ -76,6 +76,9 @@ pub struct Topology {
     /// virtual switch does. A packet counts once at each switch that it crosses.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub switch_packets_per_s: Option<f64>,
+    /// The most that one flow may carry, as in a cloud. A flow is a pair of addresses and ports.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub flow_gbps: Option<f64>,
     /// The most that a host's socket may have.
     #[serde(default = "default::<4_194_304>")]
     pub socket_buffer_bytes: u64,
@@ -155,6 +158,7 @@ impl Topology {
             ((1..=MAX_HOSTS).contains(&hosts), "hosts_per_rack", "1 or more, for at most 2^20 hosts in all"),
             (is_rate(self.link_gbps), "link_gbps", rate),
             (is_rate(self.uplink_gbps), "uplink_gbps", rate),
+            (self.flow_gbps.is_none_or(is_rate), "flow_gbps", rate),
             (!self.endpoints_per_machine.contains(&0), "endpoints_per_machine", "numbers of 1 or more"),
             ((576..=65_535).contains(&self.mtu), "mtu", "from 576 to 65535"),
             (self.port_buffer_bytes >= self.mtu, "port_buffer_bytes", buffer),
