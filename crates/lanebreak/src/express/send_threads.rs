@@ -30,7 +30,7 @@ impl SendThreads {
             let queue = self.0[share].get_or_init(|| start(share, partition.lanes()));
             queue.get().is_some_and(|queue| queue.try_send(partition.clone()).is_ok())
         };
-        (0..SHARES).rev().filter(|&share| share != own).filter(wake).take(WOKEN).for_each(drop);
+        (0..SHARES).rev().filter(|&share| share != own).filter(wake).take(WOKEN + lanebreak_udp::trial::on(3) as usize).for_each(drop);
     }
 
     pub fn close(&self) {
@@ -45,7 +45,21 @@ fn start(share: usize, lanes: &Lanes) -> Closable<SyncSender<Partition>> {
         on_start(Role::Worker);
         if keep_to(share).is_ok() {
             lanebreak_udp::never_preempt();
-            partitions.iter().for_each(|partition| partition.send_shared());
+            for partition in &partitions {
+                let (clock, shared) = (partition.lanes().clock, partition.shared());
+                let until = clock.now() + std::time::Duration::from_micros(80);
+                while lanebreak_udp::trial::on(2) && shared.sender.shared.is_empty() && clock.now() < until {
+                    std::hint::spin_loop();
+                }
+                partition.send_shared();
+                let until = clock.now() + std::time::Duration::from_micros(400);
+                while lanebreak_udp::trial::on(6) && shared.has_open_calls() && clock.now() < until {
+                    if !partition.read().is_finished {
+                        partition.call_for_help();
+                    }
+                    std::thread::yield_now();
+                }
+            }
         }
     };
     // A worker starts the thread, which would otherwise inherit the cores and the priority of whoever made this step.
