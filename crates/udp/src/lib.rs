@@ -27,6 +27,7 @@ mod send_errors;
 mod socket;
 mod sys;
 mod tenures;
+pub mod trial;
 mod unshared;
 mod wait;
 

@@ -19,6 +19,10 @@ const MAX_CREDIT: u8 = 32;
 /// With no credit left, one wait in this many still polls, to learn whether that pays again.
 const TRY_EVERY: u8 = 64;
 
+fn poll_for() -> std::time::Duration {
+    POLL_FOR * if lanebreak_udp::trial::on(13) { 2 } else { 1 }
+}
+
 /// One wait's polling.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Polls {
@@ -47,7 +51,7 @@ impl Pollers {
     /// For a waiter that still waits. Returns whether it should poll once more.
     pub fn go_on(&self, polls: &mut Polls, now: Time, cores: usize) -> bool {
         *polls = match *polls {
-            Polls::NotBegun if self.take_seat(now, cores) => Polls::Until(now + POLL_FOR),
+            Polls::NotBegun if self.take_seat(now, cores) => Polls::Until(now + poll_for()),
             Polls::Until(until) if now < until => *polls,
             Polls::Until(_) => {
                 self.credit.store(self.credit.load(Relaxed).saturating_sub(1), Relaxed);
@@ -72,7 +76,7 @@ impl Pollers {
     }
 
     fn take_seat(&self, now: Time, cores: usize) -> bool {
-        let lease = |until| (until <= now.0).then_some((now + POLL_FOR).0);
+        let lease = |until| (until <= now.0).then_some((now + poll_for()).0);
         let is_trial = || self.waits_without_credit.fetch_add(1, Relaxed).is_multiple_of(TRY_EVERY);
         (self.credit.load(Relaxed) > 0 || is_trial())
             && self

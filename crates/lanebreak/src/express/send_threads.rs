@@ -16,7 +16,31 @@ use crate::closable::Closable;
 /// There is a thread for each share. A core belongs to the share of its number, modulo this.
 const SHARES: usize = 4;
 /// So many threads are woken at a time. Waking one costs about as much as a send.
-const WOKEN: usize = 2;
+pub const WOKEN: usize = 2;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+static BUSY: [AtomicBool; SHARES] = [const { AtomicBool::new(false) }; SHARES];
+
+fn read_answers(partition: &Partition) {
+    use super::Polls;
+    let (lanes, shared, mut polls) = (partition.lanes(), partition.shared(), Polls::NotBegun);
+    let (pollers, cores) = (&shared.sender.pollers, if lanebreak_udp::trial::on(1) { 4 } else { 2 });
+    while shared.has_open_calls() && !(lanebreak_udp::trial::on(2) && shared.sender.awaited.load(Relaxed) == 0) {
+        if !pollers.go_on(&mut polls, lanes.clock.now(), cores) {
+            return;
+        }
+        let before = shared.sender.awaited.load(Relaxed);
+        let progress = partition.read();
+        if !progress.is_finished {
+            partition.call_for_help();
+        }
+        partition.try_yield();
+        if progress.batches > 0 || shared.sender.awaited.load(Relaxed) != before {
+            pollers.end(&mut polls);
+            polls = Polls::NotBegun;
+        }
+    }
+    pollers.end(&mut polls);
+}
 
 /// The threads start when sends are first shared, and end at the close.
 #[derive(Default)]
@@ -24,13 +48,17 @@ pub(super) struct SendThreads([OnceLock<Closable<SyncSender<Partition>>>; SHARES
 
 impl SendThreads {
     /// Has threads on other cores than this one help with the partition's shared sends. The caller must not rely on them.
-    pub fn wake(&self, partition: &Partition) {
+    pub fn wake(&self, partition: &Partition, count: usize) {
         let own = sched_getcpu() % SHARES;
         let wake = |&share: &usize| {
             let queue = self.0[share].get_or_init(|| start(share, partition.lanes()));
             queue.get().is_some_and(|queue| queue.try_send(partition.clone()).is_ok())
         };
-        (0..SHARES).rev().filter(|&share| share != own).filter(wake).take(WOKEN).for_each(drop);
+        let mut order = [3, 2, 1, 0];
+        if lanebreak_udp::trial::on(5) {
+            order.sort_by_key(|&share| BUSY[share].load(Relaxed));
+        }
+        order.into_iter().filter(|&share| share != own).filter(wake).take(count).for_each(drop);
     }
 
     pub fn close(&self) {
@@ -45,7 +73,17 @@ fn start(share: usize, lanes: &Lanes) -> Closable<SyncSender<Partition>> {
         on_start(Role::Worker);
         if keep_to(share).is_ok() {
             lanebreak_udp::never_preempt();
-            partitions.iter().for_each(|partition| partition.send_shared());
+            for partition in &partitions {
+                BUSY[share].store(true, Relaxed);
+                if partition.shared().has_backlog() && lanebreak_udp::trial::on(8) {
+                    partition.flush();
+                }
+                partition.send_shared();
+                if lanebreak_udp::trial::on(0) && !partition.serves() {
+                    read_answers(&partition);
+                }
+                BUSY[share].store(false, Relaxed);
+            }
         }
     };
     // A worker starts the thread, which would otherwise inherit the cores and the priority of whoever made this step.

@@ -26,6 +26,9 @@ pub(super) struct Sender {
     pub shared: SegQueue<(Transmit, Box<[u8]>)>,
     /// A moving average of the time that one send takes.
     send_ns: AtomicU64,
+    pub awaited: AtomicU64,
+    pub pollers: super::polls::Pollers,
+    pub handed_at: AtomicU64,
     pub failed_sends: AtomicU64,
 }
 

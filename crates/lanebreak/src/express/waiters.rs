@@ -22,7 +22,8 @@ pub(crate) fn poll_socket(partition: &Partition, polls: &mut Polls) -> bool {
     }
     let now = lanes.clock.now();
     let has_no_time = partition.is_relieved(now) || partition.shared().lag.is_far_behind();
-    let goes_on = !has_no_time && pollers.go_on(polls, now, lanes.settings.cores);
+    let is_helped = now < Time(partition.shared().sender.handed_at.load(SeqCst)) + POLL_FOR * 2;
+    let goes_on = !((lanebreak_udp::trial::on(3) || lanebreak_udp::trial::on(8)) && is_helped && *polls == Polls::NotBegun) && !has_no_time && pollers.go_on(polls, now, lanes.settings.cores);
     match lanes.settings.express_polling {
         Polling::Briefly | Polling::Busy if goes_on => read_in_passing(partition),
         Polling::Yielding => std::thread::yield_now(),
