@@ -9,6 +9,8 @@ from records import CALLER, Step
 
 # Each phase begins where the one before it ends.
 PHASES = ("request sent", "request arrived", "request read", "answer sent", "answer arrived", "answer read")
+# Packets that are read within this of each other are served together.
+ONE_READ_NS = 100_000
 
 
 @dataclass
@@ -20,20 +22,27 @@ class Path:
     causes: Counter[str]
 
 
-def carrier(trace: Trace, flow: tuple[int, int], size: int, since: int, until: int) -> Packet | None:
-    """The send between these times that is most like `size` bytes with their framing."""
+def sends(trace: Trace, flow: tuple[int, int], since: int, until: int) -> list[Packet]:
+    """Those that were sent and read between these times."""
     packets = trace.flows[flow]
     first, end = (bisect_left(packets, at, key=lambda packet: packet.sent) for at in (since, until))
-    fitting = (packet for packet in packets[first:end] if 0 < packet.read <= until)
-    return min(fitting, key=lambda packet: abs(trace.payload(packet) - 1.03 * size - 50), default=None)
+    return [packet for packet in packets[first:end] if 0 < packet.read <= until]
+
+
+def request_of(trace: Trace, step: Step, server: int) -> Packet | None:
+    """Of the last sends that the server read before the handlers began, the one most like the requests in size."""
+    share = step.shares[server]
+    packets = sends(trace, (CALLER, server), step.issued, share.handled)
+    last = [it for it in packets if it.read > max(packet.read for packet in packets) - ONE_READ_NS]
+    return min(last, key=lambda it: abs(trace.payload(it) - share.request_bytes), default=None)
 
 
 def follow(trace: Trace, step: Step) -> Path | None:
     """`None` if the trace lacks one of the step's packets."""
     ways: dict[int, tuple[Packet, Packet]] = {}
     for server, share in step.shares.items():
-        out = carrier(trace, (CALLER, server), share.request_bytes, step.issued, share.handled)
-        back = carrier(trace, (server, CALLER), share.response_bytes, share.handled, step.ended)
+        out = request_of(trace, step, server)
+        back = next(iter(sends(trace, (server, CALLER), share.handled, step.ended)), None)
         if not (out and back):
             return None
         ways[server] = out, back

@@ -16,7 +16,6 @@ class Share:
     """The calls of one step to one server."""
 
     request_bytes: int = 0
-    response_bytes: int = 0
     handled: int = 0  # When the last handler began, on the server's clock.
 
 
@@ -62,7 +61,6 @@ class Run:
                 step.ended = max(step.ended, ended)
                 share = step.shares[int(row["dst"])]
                 share.request_bytes += sizes[0]
-                share.response_bytes += sizes[1]
                 share.handled = max(share.handled, handled.get(int(call["row"]), NEVER))
             else:
                 wave = waves.setdefault(row["start_us"], Wave(issued))

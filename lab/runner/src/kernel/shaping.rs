@@ -137,10 +137,16 @@ pub fn limit_flows(device: &str, limiter: &str, gbps: f64) -> String {
         commands.push(format!("qdisc add dev {limiter} parent 1:{class:x} bfifo limit {FLOW_QUEUE_BYTES}"));
     }
     commands.push(format!("filter add dev {limiter} parent 1: {}", bpf(&hash)));
-    // It comes after the faults' filters.
-    let (place, all) = (Sink::ALL.len() + 1, bpf(&[(BPF_RET, 0, u32::MAX)]));
+    // The detour costs a send about as much again, so the top priority is spared it. It comes after the faults' filters.
+    let below_top = [
+        (BPF_LD | libc::BPF_B | BPF_ABS, 0, libc::SKF_NET_OFF as u32 + 1),
+        (libc::BPF_JMP | libc::BPF_JGE, 1, (PRIORITIES as u32 - 1) << 5),
+        (BPF_RET, 0, u32::MAX),
+        (BPF_RET, 0, 0),
+    ];
+    let (place, below_top) = (Sink::ALL.len() + 1, bpf(&below_top));
     commands.push(format!(
-        "filter add dev {device} ingress prio {place} {all} action mirred egress redirect dev {limiter}"
+        "filter add dev {device} ingress prio {place} {below_top} action mirred egress redirect dev {limiter}"
     ));
     commands.join("\n") + "\n"
 }
