@@ -5,6 +5,7 @@
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
 
 use lanebreak_udp::{Alarm, Doorbell};
 use rustix::event::Timespec;
@@ -39,11 +40,22 @@ impl Poller {
         };
     }
 
-    /// Sleeps, if it `may_sleep`, until something happens. Returns a bit for each port that is readable, or `None` if nothing has happened.
-    pub fn wait(&self, may_sleep: bool) -> Option<u64> {
+    /// Sleeps until something happens, or for the `timeout`. Returns a bit for each port that is readable, or `None` if nothing has happened.
+    pub fn wait(&self, timeout: Option<Duration>) -> Option<u64> {
+        // The timeout of `epoll_wait` is in whole milliseconds. This clears the doorbell, so its ring must be assumed.
+        let has_slept = timeout.is_some_and(|timeout| !timeout.is_zero());
+        if has_slept {
+            lanebreak_udp::wait_to_read([self.epoll.as_fd()], &self.doorbell, timeout);
+        }
         let (mut events, at_once) = ([MaybeUninit::uninit(); MAX_EVENTS], Timespec::default());
         // Only a signal makes it fail.
-        let events = epoll::wait(&self.epoll, &mut events, (!may_sleep).then_some(&at_once));
-        events.ok()?.0.iter().map(|event| event.data.u64()).reduce(|bits, bit| bits | bit)
+        let events = epoll::wait(&self.epoll, &mut events, timeout.map(|_| &at_once));
+        events
+            .ok()?
+            .0
+            .iter()
+            .map(|event| event.data.u64())
+            .reduce(|bits, bit| bits | bit)
+            .or(has_slept.then_some(0))
     }
 }

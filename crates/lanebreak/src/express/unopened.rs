@@ -11,6 +11,7 @@ use super::port::Arrival;
 pub(super) const PACKETS_PER_PASS: usize = 128;
 /// Packets are dropped while so many wait, as they would be by a full socket.
 const MAX_PACKETS: usize = 8_192;
+const PACKETS_PER_READ: usize = 1_500;
 
 #[derive(Default)]
 pub(super) struct Unopened(SegQueue<(Arrival, Box<[u8]>)>);
@@ -23,6 +24,10 @@ impl Unopened {
     /// Whether a reader should work these off, and leave the rest in the socket.
     pub fn fill_a_pass(&self) -> bool {
         self.0.len() >= PACKETS_PER_PASS
+    }
+
+    pub fn has_room_for_a_read(&self) -> bool {
+        self.0.len() + PACKETS_PER_READ <= MAX_PACKETS
     }
 
     pub fn push(&self, arrival: Arrival, packet: &[u8]) {
