@@ -71,7 +71,9 @@ impl Connection {
         let socket = Unshared::new(Socket::from(stream.into_std()?));
         socket.set_tcp_nodelay(true)?;
         // A sandbox may refuse any of these.
-        _ = lanebreak_udp::stamp_segments(&socket);
+        if std::env::var("XNOSTAMP").is_err() { _ = lanebreak_udp::stamp_segments(&socket); }
+        if std::env::var("XCUBIC").is_ok() { socket.set_tcp_congestion(b"cubic")?; }
+        // A sandbox may refuse either.
         _ = socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 6));
         _ = socket.set_tcp_user_timeout(Some(if end == End::Server {
             SERVERS_PATIENCE

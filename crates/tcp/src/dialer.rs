@@ -117,6 +117,9 @@ impl Dialer {
         if self.target.port == Port::Express {
             return (None, JoinSet::from_iter([self.clone().keep_pages()]));
         }
+        if std::env::var("XONE").is_ok() {
+            return (None, JoinSet::new());
+        }
         let wants = Arc::<[Notify; SLOTS]>::default();
         (Some(wants.clone()), (1..SLOTS).map(|slot| self.clone().keep_slot(slot, wants.clone())).collect())
     }

@@ -51,8 +51,8 @@ type Wanted = Arc<Mutex<Vec<Piece>>>;
 
 pub fn run(remote: &Remote, span: Duration, print: &mut dyn FnMut(String)) -> anyhow::Result<()> {
     LazyLock::force(&STORE);
-    for (direction, label) in [(Direction::Pull, "rate"), (Direction::Push, "push")] {
-        for (name, bytes, depth) in LOADS {
+    for (direction, label) in [(Direction::Pull, "rate"), (Direction::Push, "push")].into_iter().take(1) {
+        for (name, bytes, depth) in LOADS.into_iter().take(2) {
             let mut load = Load::new(remote, span, direction, bytes, depth);
             // TCP goes first, since it has no deadline to miss while the far end makes its store.
             let (tcp, tls, ours) = (load.by_tcp(false)?, load.by_tcp(true)?, load.by_calls()?);
