@@ -262,10 +262,11 @@ impl Monitor {
     }
 
     /// Returns whom to probe, or `None` if no peer is watched and the ticks are to stop. `next_known` gives the first callee that
-    /// has a session at this host, above this port.
+    /// has a session at this host, above this port. A caller that `is_congested` probes only suspects: its own losses silence the others.
     pub(super) fn tick(
         &self,
         now: Time,
+        is_congested: bool,
         next_known: impl Fn(SocketAddr) -> Option<Callee>,
     ) -> Option<Vec<Callee>> {
         let Table { ports, hosts, is_ticking } = &mut *self.table();
@@ -281,7 +282,8 @@ impl Monitor {
             if self.judge(now, port).length >= TICK && now < port.silence.tried_at + RECENT / 2 {
                 self.on_silence.get().inspect(|report| report(port.callee.address));
             }
-            if now >= port.silence.tried_at + if port.is_suspect { TICK } else { EARLY_PROBE_GAP } {
+            let gap = if port.is_suspect { TICK } else { EARLY_PROBE_GAP };
+            if now >= port.silence.tried_at + gap && (port.is_suspect || !is_congested) {
                 due.push((port.silence.tried_at, port.callee));
             }
             if let Some(host) = hosts.get_mut(&name.0).filter(|_| port.silence.length >= TICK)

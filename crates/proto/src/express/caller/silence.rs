@@ -44,7 +44,10 @@ impl<T> Caller<T> {
     /// Probes for all shards. A probe is a hello, and does not wait for the retry budget.
     pub(super) fn tick(&mut self, now: Time) {
         let directory = &self.peers.directory;
-        let Some(probes) = directory.monitor.tick(now, |address| directory.next_on_host(address)) else {
+        let is_congested = self.windows.controller.shared.is_congested(now);
+        let Some(probes) =
+            directory.monitor.tick(now, is_congested, |address| directory.next_on_host(address))
+        else {
             return self.ticks_at = Time::NEVER;
         };
         self.timers.set(Timer::Monitor, &mut self.ticks_at, now + TICK);

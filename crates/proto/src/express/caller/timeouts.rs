@@ -91,7 +91,9 @@ impl<T> Caller<T> {
         self.counters.probes_sent += 1;
         self.counters.retries_sent += 1;
         if peer_is_silent || is_ignored {
-            self.knock(now, peer, (age, is_ignored));
+            // Congestion loses one bundle's tries again and again too.
+            let is_congested = self.windows.controller.shared.is_congested(now);
+            self.knock(now, peer, (age, is_ignored && !is_congested));
         }
         self.set_timer(now, key);
         true

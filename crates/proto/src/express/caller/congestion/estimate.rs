@@ -72,6 +72,8 @@ pub struct Estimate {
     /// The part of the latest round trip that has built up smoothly.
     pub filled: f32,
     latest_rtt: f32,
+    /// The lesser of the latest two round trips. One held packet can be all of the recent mean, if answers are rare.
+    pub steady_rtt: f32,
     /// When answers last began again, after none for [`RECENT_TIME`].
     resumed_at: Time,
 }
@@ -96,6 +98,7 @@ impl Estimate {
         let nearest = *self.nearest.insert(self.nearest.map_or(least_rtt, |it| it.min(least_rtt)));
         self.path = if sample.is_new { nearest } else { least_rtt };
         self.samples += sample.calls;
+        self.steady_rtt = rtt.min(self.latest_rtt);
         let rise = rtt - std::mem::replace(&mut self.latest_rtt, rtt);
         if rise < SMOOTH_RISE {
             self.filled = (self.filled + rise).max(0.0);

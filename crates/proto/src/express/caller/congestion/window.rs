@@ -235,7 +235,8 @@ impl Window {
     /// How long before its deadline a step must pass, to be likely to be answered. It leaves time for a repair too, and more of it
     /// after an overflow.
     pub fn time_needed(&self, now: Time, timeout: Duration) -> Duration {
-        let [rtt, held] = [self.estimate.rtt, self.estimate.held].map(Duration::from_secs_f32);
+        let [rtt, held] = [self.estimate.rtt.min(self.estimate.steady_rtt), self.estimate.held]
+            .map(Duration::from_secs_f32);
         let most = timeout / if now < self.tight_until { TRIPS_NEEDED } else { 2 * TRIPS_NEEDED };
         (TRIPS_NEEDED * rtt.max(held)).min(most).max((rtt + rtt / 4).min(timeout / 2))
     }
