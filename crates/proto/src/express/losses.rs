@@ -30,6 +30,11 @@ impl LossCount {
         (expected as u16).wrapping_sub(self.opened)
     }
 
+    /// Whether most of what was ever taken for lost has turned up. That is what the start of reordering looks like.
+    pub fn has_turned_up(&self, expected: u64) -> bool {
+        self.missed(expected).wrapping_add(self.peer_missed) < self.taken.lost / 2
+    }
+
     /// A packet that turns up after all is set against the next loss, so steady reordering counts only once.
     pub fn take(&mut self, sent: u64, expected: u64) -> Losses {
         let packets = (sent.wrapping_add(expected) as u16).wrapping_sub(self.taken.packets);

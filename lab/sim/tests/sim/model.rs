@@ -54,13 +54,18 @@ fn more_lane_threads_serve_many_peers_sooner() {
 
 #[test]
 fn without_priorities_a_short_call_waits_behind_granted_data() {
-    let trace = (2..8).map(|src| call(0, src, 0, 4_000_000)).chain([call(10, 1, 0, 100)]).collect();
+    let short_calls = (5..15).map(|ms| call(ms, 1, 0, 100));
+    let trace = (2..8).map(|src| call(0, src, 0, 4_000_000)).chain(short_calls).collect();
     let workload = two_racks(trace, vec![]);
     // Homa's fixed credit keeps a queue in the port, whatever our own pacer aims at.
     for classic in [true, false] {
         let options = |no_priorities| Options { no_priorities, classic, ..warm() };
-        let latency = |no_priorities| latency_ns(&workload, &run(&workload, options(no_priorities)), 6);
-        assert!(latency(true) > 3 * latency(false));
+        // The queue swings, so one call would show only a moment of it.
+        let [with, without] = [false, true].map(|no_priorities| {
+            let history = run(&workload, options(no_priorities));
+            (6..16).map(|row| latency_ns(&workload, &history, row)).sum::<u64>()
+        });
+        assert!(without > 3 * with, "{without} and {with} ns");
     }
 }
 

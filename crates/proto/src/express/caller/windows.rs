@@ -27,7 +27,7 @@ const NEW_CALLS: u64 = 8;
 /// With a shorter timeout, a call cannot wait out the trial of a deep buffer.
 const HASTY_BELOW: Duration = Duration::from_millis(1_800);
 /// Congestion lets some of so many calls through. Answers that only report their losses are just what a narrow path gives.
-const MANY_CALLS: usize = 128;
+const MANY_CALLS: usize = 32;
 
 /// A block of up to this length fits one packet on nearly any path.
 pub const ONE_PACKET_BYTES: usize = 1_200;
@@ -126,8 +126,8 @@ impl<T> Caller<T> {
     }
 
     /// Whether a peer is clear of the bottleneck that the shared window is for.
-    pub(super) fn is_clear_of_congestion(&self, peer: &Peer) -> bool {
-        self.windows.controller.is_clear(&peer.window) && peer.silent_since().is_none()
+    pub(super) fn is_clear_of_congestion(&self, now: Time, peer: &Peer) -> bool {
+        self.windows.controller.is_clear(now, &peer.window) && peer.silent_since().is_none()
     }
 
     /// Takes the `unsent` bundles of a peer whose session may be stale. Returns whether they may leave without a handshake, since
@@ -140,7 +140,7 @@ impl<T> Caller<T> {
         unsent: &[BundleKey],
         is_stale: bool,
     ) -> bool {
-        let (Windows { controller, idle_share, .. }, peer) = (&mut self.windows, &self.peers.all[key]);
+        let (Windows { controller, blocked, idle_share }, peer) = (&mut self.windows, &self.peers.all[key]);
         if unsent.last().and_then(|&it| self.bundles.get(it)).is_some_and(|it| it.due == Time::NEVER) {
             let is_idle = is_stale && !peer.has_flights();
             // The floor keeps it from the subnormal numbers, which are slow.
@@ -150,6 +150,7 @@ impl<T> Caller<T> {
         is_stale
             && *idle_share > HIGH_IDLE_SHARE
             && controller.shared.is_congested(now)
+            && (!blocked.is_empty() || self.admission.has_shared_queue())
             && peer.link.as_ref().is_some_and(|link| link.session.has_watermark)
     }
 
@@ -185,7 +186,7 @@ impl<T> Caller<T> {
         }
         let has_room = shared.has_room() || has_had_turn;
         let bypasses = (!has_room || shared.is_congested(now))
-            && (self.is_clear_of_congestion(peer) || peer.window.reorders(now));
+            && (self.is_clear_of_congestion(now, peer) || peer.window.reorders(now));
         if !has_room && !bypasses {
             self.windows.block(bundle.peer);
             self.hold_slots(key, |_| Slots { own, shared: calls, standing: Standing::Admitted });
@@ -209,7 +210,8 @@ impl<T> Caller<T> {
     pub(super) fn hold_slot_for_hello(&mut self, now: Time, key: PeerKey) {
         let peer = &self.peers.all[key];
         let is_out = peer.handshake.as_ref().is_some_and(|it| it.stage == handshake::Stage::Out);
-        let bypasses = self.windows.controller.shared.is_congested(now) && self.is_clear_of_congestion(peer);
+        let bypasses =
+            self.windows.controller.shared.is_congested(now) && self.is_clear_of_congestion(now, peer);
         let shared = u32::from(is_out && !bypasses && !self.is_faulty(now, peer));
         if let Some(&first) = peer
             .unsent
@@ -310,6 +312,7 @@ impl<T> Caller<T> {
             held: held.unwrap_or(rtt),
             packets,
             lost,
+            were_late: link.channel.have_losses_turned_up(),
             sent_calls: link.bundles().len(),
             ..sample
         };

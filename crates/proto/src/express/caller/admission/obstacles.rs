@@ -94,7 +94,7 @@ impl<T> Caller<T> {
             let has_room = is_limited && self.windows.controller.shared.has_room_for_step();
             let is_clear = |call, peer: &Peer| {
                 (!is_limited || peer.is_clear(now) || self.is_spared(call))
-                    && (has_room || self.is_clear_of_congestion(peer))
+                    && (has_room || self.is_clear_of_congestion(now, peer))
             };
             return calls
                 .all(|call| self.peer(self.callee_of(call)).is_some_and(|peer| is_clear(call, peer)));
@@ -121,7 +121,8 @@ impl<T> Caller<T> {
             return patience(timeout);
         }
         // The shared window's overload holds for all peers behind it.
-        let is_behind = id.and_then(|it| self.peer(it)).is_some_and(|it| !self.is_clear_of_congestion(it));
+        let is_behind =
+            id.and_then(|it| self.peer(it)).is_some_and(|it| !self.is_clear_of_congestion(now, it));
         let shared = self.windows.controller.shared.overload.patience(timeout).filter(|_| is_behind);
         let most = timeout - timeout / TOO_LATE_PARTS - window.time_needed(now, timeout);
         let most = if is_limited { most.min(patience(timeout)) } else { most };

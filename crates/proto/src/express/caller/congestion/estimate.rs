@@ -145,6 +145,11 @@ impl Estimate {
         self.queue > self.ambient() + NOISE
     }
 
+    /// Whether the queue is longer than chance makes it amid jitter, even when answers are few.
+    pub fn has_long_queue(&self) -> bool {
+        self.queue > 2.0 * self.ambient() + NOISE
+    }
+
     pub fn is_quick(&self, rtt: f32) -> bool {
         QUICK_PARTS * rtt < self.rtt
     }

@@ -68,6 +68,8 @@ pub struct Sample {
     /// The channel's packets since its last sample, both ways, and how many of them were lost.
     pub packets: u16,
     pub lost: u16,
+    /// Most of the losses that the channel has ever counted were only late.
+    pub were_late: bool,
     /// The calls have a short timeout.
     pub is_hasty: bool,
     /// The channel's calls that have left and not ended.
@@ -114,6 +116,8 @@ pub struct PeerWindow {
     reorders_until: Time,
     /// Until then, its answers still report the loss of packets that were too large for its path.
     narrows_until: Time,
+    /// Until then, it has lately been behind a long queue. If it answers quickly, that queue has drained.
+    slow_until: Time,
 }
 
 impl PeerWindow {
@@ -154,13 +158,15 @@ impl Controller {
     }
 
     /// Whether a peer's calls need no slot in the shared window, since they do not cross its bottleneck.
-    pub fn is_clear(&self, peer: &PeerWindow) -> bool {
-        peer.window.estimate.rtt > 0.0 && self.shared.estimate.is_quick(peer.window.estimate.rtt)
+    pub fn is_clear(&self, now: Time, peer: &PeerWindow) -> bool {
+        peer.window.estimate.rtt > 0.0
+            && now >= peer.slow_until
+            && self.shared.estimate.is_quick(peer.window.estimate.rtt)
     }
 
     /// Whether a window in front of this peer is holding calls back, and answers still show a queue.
     pub fn is_queueing(&self, now: Time, peer: &PeerWindow) -> bool {
-        [&self.shared, &peer.window].iter().any(|it| it.is_congested(now) && it.estimate.has_queue())
+        [&self.shared, &peer.window].iter().any(|it| it.is_congested(now) && it.estimate.has_long_queue())
     }
 
     /// Whether no slot is held.
@@ -224,9 +230,15 @@ impl Controller {
         };
         let reorders = peer.reorders(now);
         let sample = if now < peer.narrows_until { sample.without_losses() } else { sample };
+        if sample.were_late && peer.window.overflows(now) {
+            peer.window.reopen();
+        }
         let is_busy = own.wait.is_some() || own.calls > BUSY_CALLS.max(all.calls / BUSY_PARTS);
         peer.window.estimate.on_release(now, sample.held, sample);
         peer.window.estimate.on_sample(sample);
+        if peer.window.estimate.queue > window::LONG_TARGET {
+            peer.slow_until = peer.slow_until.max(now + 2 * sample.rtt);
+        }
         let used = peer.window.used as usize;
         // A peer may be busy with long requests, which need no slot. To hold back its fewer short calls would not cure their losses.
         let is_mostly_long = own.wait.is_none() && 2 * used < sample.sent_calls;
@@ -237,7 +249,8 @@ impl Controller {
             false => peer.window.on_progress(now, sample, own),
         }
         self.count_if_full(peer);
-        self.tell_shared(now, Some(key).filter(|_| !is_busy && !reorders), sample, all);
+        let witness = (!is_busy && !reorders).then_some((key, now < peer.slow_until));
+        self.tell_shared(now, witness, sample, all);
     }
 
     #[inline]
@@ -262,14 +275,20 @@ impl Controller {
         Sample { rtt: sample.rtt.saturating_sub(length).max(sample.least_rtt), ..sample }
     }
 
-    /// Gives the shared window an answer, whose delay and losses count if it has a `witness`.
-    fn tell_shared(&mut self, now: Time, witness: Option<PeerKey>, mut sample: Sample, demand: Demand) {
+    /// Gives the shared window an answer, whose delay and losses count if it has a `witness`: a peer, which may lately have been slow.
+    fn tell_shared(
+        &mut self,
+        now: Time,
+        witness: Option<(PeerKey, bool)>,
+        mut sample: Sample,
+        demand: Demand,
+    ) {
         let is_quick = self.shared.estimate.is_quick(sample.rtt.as_secs_f32());
         self.shared.estimate.on_release(now, sample.rtt, sample);
-        let Some(peer) = witness else { return self.shared.on_progress(now, sample, demand) };
+        let Some((peer, was_slow)) = witness else { return self.shared.on_progress(now, sample, demand) };
         if !is_quick {
             self.slow_until = now + sample.rtt;
-        } else if now < self.slow_until && sample.lost == 0 && demand.wait.is_some() {
+        } else if now < self.slow_until && !was_slow && sample.lost == 0 && demand.wait.is_some() {
             // Otherwise a caller with more peers on this side of the bottleneck would get more of it.
             return;
         }

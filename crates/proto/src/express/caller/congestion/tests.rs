@@ -88,7 +88,7 @@ impl Rig {
     }
 
     fn is_clear(&self, peer: usize) -> bool {
-        self.controller.is_clear(&self.peers[self.keys[peer]])
+        self.controller.is_clear(self.now, &self.peers[self.keys[peer]])
     }
 
     fn is_congested(&self) -> bool {
@@ -126,6 +126,16 @@ fn neither_jitter_nor_loss_without_a_queue_nor_a_little_loss_behind_one_cuts_a_w
             assert!(rig.limit(scope) >= 1_000 && !rig.is_congested());
         }
     }
+}
+
+#[test]
+fn a_cut_for_losses_that_turn_up_is_undone() {
+    let mut rig = Rig::new();
+    rig.wait = Some(10 * MS);
+    rig.run(OWN, 20, 20, |_| answer(20, 1));
+    assert!(rig.limit(OWN) <= 25);
+    rig.run(OWN, 20, 1, |_| Sample { were_late: true, ..answer(20, 0) });
+    assert!(rig.limit(OWN) >= 1_000);
 }
 
 #[test]

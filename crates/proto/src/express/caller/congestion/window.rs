@@ -20,7 +20,7 @@ use crate::units::Time;
 const INITIAL_LIMIT: f32 = 1_024.0;
 const UNUSED_CUT: f32 = 0.125;
 /// The target is this long, and one part in so many of the wait. Jitter of 50 ms each way stays under it.
-const LONG_TARGET: f32 = 0.11;
+pub(super) const LONG_TARGET: f32 = 0.11;
 const WAIT_PARTS: f32 = 14.0;
 /// The target after an overflow, as a polynomial in the wait. Callers that are far behind can still claim a deep buffer.
 const TIGHT_TARGET: [f32; 3] = [0.002, 0.025, 0.015];
@@ -207,7 +207,8 @@ impl Window {
     /// Has the next steps wait for company, if the window is full behind a queue, as in Nagle's algorithm. They then share packets.
     pub fn close_if_full(&mut self, now: Time) {
         if !self.has_room_for_step() && now >= self.batch.0 && !self.overflows(now) {
-            let gap = (self.estimate.queue / BATCHES_PER_QUEUE).min(MAX_BATCH_GAP);
+            let gap =
+                (self.estimate.queue.min(self.estimate.steady_rtt) / BATCHES_PER_QUEUE).min(MAX_BATCH_GAP);
             self.batch = (now + Duration::from_secs_f32(gap), self.used + self.reserved);
         }
     }
