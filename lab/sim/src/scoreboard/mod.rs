@@ -193,7 +193,7 @@ pub struct Load {
     /// How to run it.
     pub options: Options,
     /// By row: whether the call meets an overload or a dead peer, and so may fail.
-    exposed: Vec<bool>,
+    pub exposed: Vec<bool>,
     /// Whether the rest of such a call's step may fail with it.
     sheds_whole_steps: bool,
     /// These two are faults that a workload's files cannot express.

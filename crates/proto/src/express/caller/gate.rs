@@ -146,6 +146,7 @@ impl Gate {
         let drains = sample.position <= LIGHT_CALLS
             && self.first_delay >= PAUSE
             && sample.in_hosts < self.first_delay + PAUSE - lasted * LEAST_DRAIN;
+        let drains = drains && !super::congestion::x(6); //TMP
         let is_delayed = ratio < 1.0 && lasted >= HOST_TARGET && !drains;
         self.limit = is_delayed.then(|| {
             self.votes = 0;

@@ -23,6 +23,7 @@ impl Lateness {
     /// Takes a step that has `waited` since it was made. Returns whether that proves an overload.
     #[inline]
     pub fn on_step(&mut self, waited: Duration) -> bool {
+        if super::congestion::x(3) { return false; } //TMP
         if waited < LATE {
             self.steps = 0;
             return false;

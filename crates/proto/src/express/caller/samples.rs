@@ -75,6 +75,7 @@ impl Share {
 impl Peer {
     /// Whether its process is stopped now and then, as by a quota. That is the peer's own trouble, and no overload.
     pub(super) fn is_throttled(&self, now: Time) -> bool {
+        !super::congestion::x(4) && //TMP
         now < self.promptness.stops_until
     }
 
@@ -140,6 +141,7 @@ impl<T> Caller<T> {
             in_hosts: in_server + waited,
             in_repairs: (took - served - waited - in_socket - on_the_way).max(0.0),
         };
+        let whole = if super::congestion::x(5) && whole.in_hosts > HOST_TARGET { Sample { in_hosts: whole.in_hosts + (on_the_way - peer.link.as_ref().map_or(0.0, |it| it.channel.path_round_trip().as_secs_f32())).max(0.0), ..whole } } else { whole }; //TMP
         let samples = if whole.in_hosts < CLEAR_WAIT { peer.promptness.samples.saturating_add(1) } else { 0 };
         let silence = ((now - peer.promptness.sampled_at).as_secs_f32() - waited).min(took - waited);
         (peer.promptness.sampled_at, peer.promptness.samples) = (now, samples);

@@ -302,6 +302,7 @@ impl<T> Caller<T> {
         sample: Sample,
         (held, waited): (Option<Duration>, Duration),
     ) {
+        if super::congestion::x(2) { return; } //TMP
         let (peers, peer) = (self.peers.all.len() + self.peers.sleepers.len(), &mut self.peers.all[key]);
         let Some(link) = &peer.link else { return };
         let (Losses { packets, lost }, rtt) = (std::mem::take(&mut peer.path.losses), peer.path.round_trip);
@@ -319,6 +320,7 @@ impl<T> Caller<T> {
         let (demand, controller) =
             (self.admission.demand(now, peer, self.calls.open.len(), waited), &mut self.windows.controller);
         controller.on_answer(now, (key, &mut peer.window, peers), sample, demand);
+        if super::congestion::x(100) || super::congestion::x(101) && std::process::id() % 8 == 0 && now.0 % 997 == 0 { eprintln!("T {} {:x} {} n{} rtt {:.1} l{}/{} p{} re{} w{:.0}/{:.0} | {} g{:.0} | {} g{:.0}", now.0 / 1_000_000 % 100_000, controller as *const _ as usize >> 4 & 0xfffff, peer.address, sample.calls, rtt.as_secs_f32() * 1e3, lost, packets, u8::from(sample.is_progress), u8::from(peer.window.reorders(now)), demand[0].wait.map_or(-1.0, |it| it.as_secs_f32() * 1e3), demand[1].wait.map_or(-1.0, |it| it.as_secs_f32() * 1e3), peer.window.window.show(now), peer.gate.limit(), controller.shared.show(now), self.admission.shared.limit()); } //TMP
         let may_be_congestion = sample.is_progress || (peer.gate.open as usize) < MANY_CALLS;
         self.network.doubts.on_answer(now, may_be_congestion && controller.is_queueing(now, &peer.window));
         self.admission.on_ends(peer);

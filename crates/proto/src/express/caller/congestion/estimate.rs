@@ -190,6 +190,7 @@ impl Estimate {
         self.rate.per_s.max(self.usual_rate()) * seconds
     }
 
+    pub fn show(&self, now: Time) -> String { format!("rtt {:.1} q {:.1} uq {:.1} held {:.0} rate {:.0}/{:.0}", self.rtt*1e3, self.queue*1e3, self.usual_queue*1e3, self.held*1e3, self.rate.get(now), self.usual_rate()) } //TMP
     /// When the last answer came.
     pub fn heard_at(&self) -> Time {
         self.rate.at

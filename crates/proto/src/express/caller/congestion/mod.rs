@@ -18,6 +18,7 @@ use super::bundle::PeerKey;
 use crate::MAX_TIMEOUT;
 use crate::units::Time;
 
+pub fn x(bit: u32) -> bool { static BITS: std::sync::OnceLock<u128> = std::sync::OnceLock::new(); let read = || std::env::var("LB_X").unwrap_or_default().split(',').flat_map(str::parse::<u32>).map(|it| 1 << it).sum(); BITS.get_or_init(read) >> bit & 1 == 1 } //TMP
 /// A peer is busy if it has more calls than this, and more than one part in this many of all the caller's calls.
 const BUSY_CALLS: usize = 4;
 const BUSY_PARTS: usize = 6;
