@@ -21,8 +21,12 @@ pub enum Seat {
     Far(usize),
     /// This core, however few there are.
     Own(usize),
+    /// Any of the first four cores.
+    NearFour,
     /// Any core of the first half.
     NearHalf,
+    /// Any core of the second half.
+    FarHalf,
     Anywhere,
 }
 
@@ -47,7 +51,9 @@ impl Seat {
             Self::Near(index) if are_plenty() => &CORES[(index + 1) % count()..][..1],
             Self::Far(index) if are_plenty() => &CORES[count() - 1 - index..][..1],
             Self::Own(index) => &CORES[index % count()..][..1],
+            Self::NearFour if are_plenty() => &CORES[..4],
             Self::NearHalf if are_plenty() => &CORES[..count() / 2],
+            Self::FarHalf if are_plenty() => &CORES[count() / 2..],
             _ => &CORES[..],
         };
         let mut mask = CpuSet::new();

@@ -16,6 +16,7 @@ mod stage;
 mod store;
 mod subject;
 mod tally;
+pub mod lookups;
 
 use std::time::Duration;
 

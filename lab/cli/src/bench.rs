@@ -23,6 +23,9 @@ pub struct Arguments {
     /// How long each measurement lasts
     #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u64).range(1..))]
     milliseconds: u64,
+    /// The calls a second of `--only fleet`, in place of 5,625 and then 56,250
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1_000..))]
+    fleet_rate: Option<u32>,
     /// Be the far end for the parent process: read a key, print an address, and end with standard input
     #[arg(long, hide = true)]
     child: bool,
@@ -57,7 +60,8 @@ impl Arguments {
                 command.args(["bench", "--serve-fleet", &address.to_string()]);
                 command
             };
-            fleet::run(&launcher, &mut |line| println!("{line}"))?;
+            let rates = self.fleet_rate.map_or(fleet::RATES.to_vec(), |rate| vec![rate.into()]);
+            fleet::run(&launcher, &rates, &mut |line| println!("{line}"))?;
         }
         if let Some(address) = self.listen {
             let stage = Stage::start(address, lanebreak_cli::keys_from_environment()?)?;

@@ -1,6 +1,6 @@
 //! One endpoint of a fleet of 19,200, in which each pair speaks only every few seconds.
 //!
-//! The server is a process of its own with the default settings, so that it can be paused and killed. Every peer has its own
+//! The server is a process of its own with the default settings and four cores, so that it can be paused and killed. Every peer has its own
 //! protocol state, and so its own retry budget.
 
 use std::io::{BufRead, BufReader, Write};
@@ -23,7 +23,7 @@ use crate::{CALL_BYTES, pattern};
 
 pub(super) const PEERS: usize = 19_200;
 /// Calls a second at one of a host's eight processes, and ten times that.
-const RATES: [f64; 2] = [5_625.0, 56_250.0];
+pub const RATES: [f64; 2] = [5_625.0, 56_250.0];
 const OUTAGE: Duration = Duration::from_secs(1);
 /// A server that gets this in place of a key serves over TCP.
 const TCP: &str = "tcp";
@@ -38,22 +38,22 @@ pub(super) trait Callers: Send {
 }
 
 /// Prints a line for a steady load, a pause and a crash, at each rate, over Lanebreak and then over TCP.
-pub fn run(launcher: Launcher<'_>, print: &mut dyn FnMut(String)) -> anyhow::Result<()> {
+pub fn run(launcher: Launcher<'_>, rates: &[f64], print: &mut dyn FnMut(String)) -> anyhow::Result<()> {
     let key = Key::generate();
     let town = Town::new(&key.clone().into(), &vec![1.0; PEERS], 1)?;
-    run_over(town, &key.to_hex(), launcher, &mut |line| print(format!("fleet, {line}")))?;
-    run_over(TcpCallers::new()?, TCP, launcher, &mut |line| print(format!("fleet over TCP, {line}")))
+    run_over(town, &key.to_hex(), (launcher, rates), &mut |line| print(format!("fleet, {line}")))?;
+    run_over(TcpCallers::new()?, TCP, (launcher, rates), &mut |line| print(format!("fleet over TCP, {line}")))
 }
 
 fn run_over(
     mut callers: impl Callers,
     key: &str,
-    launcher: Launcher<'_>,
+    (launcher, rates): (Launcher<'_>, &[f64]),
     print: &mut dyn FnMut(String),
 ) -> anyhow::Result<()> {
     let mut server = Server::start(launcher, key, ANY_PORT)?;
     let address = server.address;
-    for rate in RATES {
+    for &rate in rates {
         let mut report = |what: &str, line: String| print(format!("{rate:5} calls/s, {what}: {line}"));
         // Nearly every peer then has a session with this process, and has been quiet for as long as is usual.
         callers.call(address, RATES[1], 3 * OUTAGE)?;
@@ -153,7 +153,7 @@ struct Server {
 impl Server {
     fn start(launcher: Launcher<'_>, key: &str, address: SocketAddr) -> anyhow::Result<Self> {
         // The process inherits these cores, which the peers leave alone.
-        crate::cores::Seat::NearHalf.take();
+        crate::cores::Seat::NearFour.take();
         let process = launcher(address).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         crate::cores::Seat::Anywhere.take();
         let (mut server, mut line) = (Self { process, address }, String::new());

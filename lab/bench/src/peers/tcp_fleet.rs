@@ -60,8 +60,9 @@ impl TcpCallers {
             rustix::process::Resource::Nofile,
             rustix::process::Rlimit { current: most, maximum: most },
         )?;
-        let runtime =
-            Builder::new_multi_thread().worker_threads(cores::count().div_ceil(2)).enable_all().build()?;
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(cores::count().div_ceil(2)).on_thread_start(|| cores::Seat::FarHalf.take());
+        let runtime = builder.enable_all().build()?;
         Ok(Self { runtime, connections: (0..PEERS).map(|_| Mutex::default()).collect() })
     }
 }
