@@ -8,7 +8,7 @@ use crate::units::SessionId;
 use crate::wire::kind;
 
 /// The low four bits name the caller's partition. The high four name the server's: at random in a nonce, and as
-/// dealt in a session's name.
+/// [dealt](crate::Dealer) in a session's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route(pub(crate) u8);
 
@@ -40,6 +40,13 @@ impl Route {
 
     pub(crate) fn of(session: SessionId) -> Self {
         Self(session.0.to_be_bytes()[1])
+    }
+
+    /// The same route, but to this one among `each` serving partitions. The bits that so few do not need stay random, for a
+    /// successor that has more.
+    pub(crate) fn served_by(self, partition: u8, each: usize) -> Self {
+        let mask = ((each - 1) as u8) << Self::BITS;
+        Self(self.0 & !mask | partition << Self::BITS & mask)
     }
 
     /// Makes `random` a nonce with this route.

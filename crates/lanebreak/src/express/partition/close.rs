@@ -33,7 +33,10 @@ impl Lanes {
                 let mut arrivals = partition.shared().port.read(self.clock, inbox, self.clock.now());
                 is_quiet &= arrivals.emptied_socket();
                 arrivals.for_each(&self.settings, |to, arrival, packet| {
-                    self.partition(to.partition(self.express.each)).shared().unopened.push(arrival, packet);
+                    self.partition(self.express.partition_of(to, arrival, packet))
+                        .shared()
+                        .unopened
+                        .push(arrival, packet);
                 });
             }
             for (partition, state) in self.partitions().zip(&mut *states) {
