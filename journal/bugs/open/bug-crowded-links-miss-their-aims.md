@@ -85,3 +85,6 @@ The sixty receivers' own seed stalls for 103.6 ms, so that test is an expected f
 |---|---|---|
 | 1,000 messages | 17; 129 ms | 22; 172 ms |
 | 300 messages | 1; 114 ms | 13; 188 ms |
+
+`callers_that_fill_a_link_with_short_calls_share_the_wait` has a request wait 127 ms on its third seed, which is an expected failure too. Its other four seeds keep the limit of 100 ms.
+It had passed by luck: of seeds 1 to 20, four were over that limit at 1505d7bf, with up to 234 ms, and only this one is now. The typical seed's longest wait has risen, from 56 ms to 72.

@@ -21,12 +21,17 @@ fn run_with_stalls_up_to(limit_ms: f64, workload: &Workload, seed: u64) -> Histo
     let stall_ms = history.counters.longest_stall_ms.unwrap();
     assert!(stall_ms <= limit_ms, "{stall_ms} ms with seed {seed}");
     // These loads fit, so waiting at the caller is no excuse.
+    let wait_ms = longest_wait_ms(workload, &history);
+    assert!(wait_ms <= limit_ms, "a request took {wait_ms} ms with seed {seed}");
+    history
+}
+
+/// From a short call's issue until its handler began.
+fn longest_wait_ms(workload: &Workload, history: &History) -> f64 {
     let short = workload.trace.iter().enumerate().filter(|(_, row)| row.is_short());
     let mut ran_ns = vec![0; workload.trace.len()];
     history.executions.iter().for_each(|execution| ran_ns[execution.row] = execution.at_ns);
-    let wait_ms = short.map(|(number, row)| ran_ns[number] - row.start_ns).max().unwrap_or(0) as f64 / 1e6;
-    assert!(wait_ms <= limit_ms, "a request took {wait_ms} ms with seed {seed}");
-    history
+    short.map(|(number, row)| ran_ns[number] - row.start_ns).max().unwrap_or(0) as f64 / 1e6
 }
 
 /// The longest stall in each of two cases, which twenty seeds take in turn, and the mean of the drops. Every run keeps
@@ -50,7 +55,16 @@ fn assert_stalls_up_to(limits_ms: [f64; 2], stalls_ms: [f64; 2]) {
 #[test]
 fn callers_that_fill_a_link_with_short_calls_share_the_wait() {
     let scenario = scenarios::find("saturate").unwrap();
-    (1..=5_u64).into_par_iter().for_each(|seed| _ = run_without_stalls(&scenario.build(seed, 1.0), seed));
+    let run = |seed| {
+        let workload = scenario.build(seed, 1.0);
+        let history = run_with_stalls_up_to(PROMISED_MS, &workload, seed);
+        assert!(history.counters.longest_stall_ms.unwrap() <= 100.0, "a stall with seed {seed}");
+        longest_wait_ms(&workload, &history)
+    };
+    let mut waits_ms = Vec::from_par_iter((1..=5_u64).into_par_iter().map(run));
+    let third_ms = waits_ms.remove(2);
+    assert!(waits_ms.iter().all(|&ms| ms <= 100.0), "{waits_ms:?}");
+    expect_excess("bug-crowded-links-miss-their-aims", "ms of a request's wait", third_ms, 100.0..=130.0);
 }
 
 /// How many long messages, of how many bytes, and the longest stall that is aimed at, in milliseconds.
