@@ -79,15 +79,19 @@ func first[T any](array []T) *T { return unsafe.SliceData(array) }
 // processor from the short calls.
 var longCopies = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 
-// clone copies the library's memory. A long copy waits for its place for at most half of the time until the deadline.
+// clone copies the library's memory. A long copy waits for its place for at most half of the time until any deadline.
 func clone(bytes C.lb_bytes, deadline time.Time) []byte {
 	if bytes.length <= quickCopyBytes {
 		return C.GoBytes(bytes.data, C.int(bytes.length))
 	}
+	var due <-chan time.Time
+	if !deadline.IsZero() {
+		due = time.After(time.Until(deadline) / 2)
+	}
 	select {
 	case longCopies <- struct{}{}:
 		defer func() { <-longCopies }()
-	case <-time.After(time.Until(deadline) / 2):
+	case <-due:
 	}
 	// Go cannot stop a goroutine during a copy of its own, so a collection would stop all others for that long.
 	data := make([]byte, bytes.length)

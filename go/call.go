@@ -96,7 +96,7 @@ func (s *submission) callError(ctx context.Context, c *C.lb_error) error {
 		err.cause = ended(ctx)
 	}
 	// A call that cannot leave gives up shortly before its deadline, while it can still say "not executed".
-	if err.cause == nil && err.Outcome == ErrNotExecuted && time.Until(s.deadline) < s.deadline.Sub(s.began)/8 {
+	if err.cause == nil && err.Outcome == ErrNotExecuted && !s.deadline.IsZero() && time.Until(s.deadline) < s.deadline.Sub(s.began)/8 {
 		err.cause = context.DeadlineExceeded
 	}
 	return err

@@ -112,8 +112,9 @@ type Endpoint struct {
 	requests chan *C.lb_job
 	idle     atomic.Int32
 	// unstarted counts the requests whose goroutines are about to run.
-	unstarted atomic.Int32
-	responses outbox[shortResponse]
+	unstarted   atomic.Int32
+	responses   outbox[shortResponse]
+	grpcAnswers outbox[lastAnswer]
 
 	openSteps atomic.Int32
 	loneCalls outbox[*submission]

@@ -3,16 +3,29 @@ package lanebreak
 /*
 #include <lanebreak.h>
 
-static lb_error *grpc_submit(lb_endpoint *endpoint, uintptr_t call, uintptr_t result, uint64_t timeout_us, uint64_t token) {
-	return lb_grpc_submit(endpoint, (lb_call *)call, (lb_result *)result, timeout_us, token);
+typedef struct {
+	lb_grpc_request *request;
+	lb_bytes headers, message, trailers;
+	lb_error *error;
+} grpc_answer;
+
+// The last of the answers is zero. A request whose answer is unusable is kept.
+static void grpc_finish_each(void *answers) {
+	for (grpc_answer *it = answers; it->request; it++) {
+		if (it->trailers.length) it->error = lb_grpc_respond(it->request, it->headers, it->message, it->trailers);
+		if (!it->error) lb_grpc_free(it->request);
+	}
 }
+
+static void grpc_finish_together(uintptr_t answers) { lb_error_free(lb_together(grpc_finish_each, (void *)answers)); }
 */
 import "C"
 
 import (
-	"cmp"
 	"context"
 	"math"
+	"net/url"
+	"sync"
 	"time"
 )
 
@@ -20,27 +33,15 @@ import (
 func (e *Endpoint) CallGRPC(ctx context.Context, call Call) ([]byte, error) {
 	s := newSubmission(ctx, []Call{call})
 	defer s.free()
-	deadline, hasDeadline := ctx.Deadline()
-	if s.deadline = deadline; !hasDeadline {
-		s.deadline = time.Now().Add(math.MaxInt64)
+	s.isGRPC = true
+	if s.deadline, _ = ctx.Deadline(); s.err == nil {
+		s.err = tooLate(ctx)
 	}
-	if err := cmp.Or(s.err, tooLate(ctx)); err != nil {
-		return nil, err
+	if s.err == nil {
+		e.run(ctx, s)
 	}
-	s.token, s.err = e.submit(func() { close(s.completed) }, func(token C.uint64_t) *C.lb_error {
-		var timeout C.uint64_t
-		if hasDeadline {
-			timeout = s.timeout()
-		}
-		return C.grpc_submit(e.handle, address(s.calls), address(s.results), timeout, token)
-	})
-	if s.submitted.Done(); s.err != nil {
+	if s.err != nil {
 		return nil, s.err
-	}
-	select {
-	case <-s.completed:
-	case <-ctx.Done():
-		e.hurry(s)
 	}
 	if failure := s.results[0].error; failure != nil {
 		return nil, s.callError(ctx, failure)
@@ -48,62 +49,137 @@ func (e *Endpoint) CallGRPC(ctx context.Context, call Call) ([]byte, error) {
 	return clone(s.results[0].response, s.deadline), nil
 }
 
-// A GRPCHandler is for the package lbgrpc. Its request counts against the endpoint's memory until it returns.
-type GRPCHandler func(ctx context.Context, request *GRPCRequest)
+// A GRPCHandler is for the package lbgrpc. Its request counts against the endpoint's memory until it returns. It gives the
+// answer, unless it has given one already.
+type GRPCHandler func(ctx context.Context, request *GRPCRequest) GRPCAnswer
 
-// A GRPCRequest is the C library's lb_grpc_request. Only its handler's goroutine may answer it, and only the first answer counts.
+// A GRPCAnswer has the arguments of the C library's lb_grpc_respond. Its slices must not change.
+type GRPCAnswer struct{ Headers, Message, Trailers []byte }
+
+// A GRPCRequest is the C library's lb_grpc_request. Only its first answer counts.
 type GRPCRequest struct {
 	Request
+	cancel context.CancelFunc
+	mutex  sync.Mutex
+	// raw is nil once the handler has returned.
 	raw *C.lb_grpc_request
 }
 
-// SendHeaders sends the response's headers ahead of the rest.
-func (r *GRPCRequest) SendHeaders(headers []byte) error {
+func (r *GRPCRequest) use(work func(args *arguments) *C.lb_error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	var args arguments
 	defer args.Unpin()
-	return takeError(C.lb_grpc_send_headers(r.raw, args.bytes(headers)))
+	if r.raw == nil {
+		return
+	}
+	if err := takeError(work(&args)); err != nil {
+		failUnusable(r.raw, err)
+		r.cancel()
+	}
 }
 
-// Respond ends the call, with headers unless some have been sent.
-func (r *GRPCRequest) Respond(headers, message, trailers []byte) error {
-	var args arguments
-	defer args.Unpin()
-	return takeError(C.lb_grpc_respond(r.raw, args.bytes(headers), args.bytes(message), args.bytes(trailers)))
+// SendHeaders sends the response's headers ahead of the rest.
+func (r *GRPCRequest) SendHeaders(headers []byte) {
+	r.use(func(args *arguments) *C.lb_error { return C.lb_grpc_send_headers(r.raw, args.bytes(headers)) })
+}
+
+// Fail ends the call before its handler has returned, with trailers that have the status. It cancels the handler's context.
+func (r *GRPCRequest) Fail(trailers []byte) {
+	defer r.cancel()
+	r.use(func(args *arguments) *C.lb_error {
+		return C.lb_grpc_respond(r.raw, C.lb_bytes{}, C.lb_bytes{}, args.bytes(trailers))
+	})
 }
 
 // Refuse ends the call as not executed, with one of gRPC's codes for an error.
 func (r *GRPCRequest) Refuse(code uint32, message string) {
-	var args arguments
-	defer args.Unpin()
-	C.lb_error_free(C.lb_grpc_refuse(r.raw, C.int(code), args.text(printable(message))))
+	r.use(func(args *arguments) *C.lb_error {
+		return C.lb_grpc_refuse(r.raw, C.int(code), args.text(printable(message)))
+	})
 }
 
-// serveGRPC takes the next request, and runs the handler.
+// serveGRPC takes the next request, runs the handler, and frees the request however that ends.
 func (e *Endpoint) serveGRPC() {
+	var raw *C.lb_grpc_request
+	var deadline time.Time
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	var raw *C.lb_grpc_request
-	var taken time.Time
-	token, _ := e.submit(cancel, func(token C.uint64_t) *C.lb_error {
-		taken, raw = time.Now(), C.lb_grpc_take(e.handle, token)
+	// The library gives a call up at its deadline too, and then the context must blame the deadline.
+	var known sync.Mutex
+	giveUp := func() {
+		known.Lock()
+		defer known.Unlock()
+		if deadline.IsZero() || time.Until(deadline) > 0 {
+			cancel()
+		}
+	}
+	token, _ := e.submit(giveUp, func(token C.uint64_t) *C.lb_error {
+		taken := time.Now()
+		if raw = C.lb_grpc_take(e.handle, token); raw != nil && raw.time_left_us > 0 {
+			known.Lock()
+			defer known.Unlock()
+			deadline = taken.Add(time.Duration(min(raw.time_left_us, math.MaxInt64/1000)) * time.Microsecond)
+		}
 		return nil
 	})
 	defer e.waiters.remove(token)
 	if raw == nil {
 		return
 	}
-	request := &GRPCRequest{raw: raw}
+	request, last := &GRPCRequest{raw: raw, cancel: cancel}, lastAnswer{request: raw}
 	defer func() {
+		request.mutex.Lock()
 		request.raw = nil
-		C.lb_grpc_free(raw)
+		request.mutex.Unlock()
+		e.finishGRPC(last)
 	}()
-	deadline := taken.Add(math.MaxInt64)
-	if raw.time_left_us > 0 {
-		deadline = taken.Add(time.Duration(min(raw.time_left_us, math.MaxInt64/1000)) * time.Microsecond)
-		ctx, cancel = context.WithDeadline(ctx, deadline)
-		defer cancel()
+	if !deadline.IsZero() {
+		var stop context.CancelFunc
+		ctx, stop = context.WithDeadline(ctx, deadline)
+		defer stop()
 	}
 	body, headers := clone(raw.message, deadline), clone(raw.headers, deadline)
 	request.Request = Request{Method: C.GoString(raw.method), Body: body, Metadata: headers, Peer: C.GoString(raw.peer), Role: C.GoString(raw.role)}
-	e.grpc(ctx, request)
+	last.GRPCAnswer = e.grpc(ctx, request)
+}
+
+type lastAnswer struct {
+	request *C.lb_grpc_request
+	GRPCAnswer
+}
+
+// finishGRPC answers a request, and frees it.
+func (e *Endpoint) finishGRPC(answer lastAnswer) {
+	if len(answer.Message) > copyBytes {
+		finishTogether([]lastAnswer{answer})
+	} else if e.grpcAnswers.add(answer) {
+		e.grpcAnswers.sendInTurn(e.unstarted.Load() > 0, finishTogether)
+	}
+}
+
+func finishTogether(batch []lastAnswer) {
+	var args arguments
+	defer args.Unpin()
+	answers := make([]C.grpc_answer, len(batch)+1)
+	args.Pin(first(answers))
+	for i, it := range batch {
+		answers[i] = C.grpc_answer{it.request, args.bytes(it.Headers), args.bytes(it.Message), args.bytes(it.Trailers), nil}
+	}
+	C.grpc_finish_together(address(answers))
+	for _, it := range answers {
+		if err := takeError(it.error); err != nil {
+			failUnusable(it.request, err)
+			C.lb_grpc_free(it.request)
+		}
+	}
+}
+
+// failUnusable ends a call as INTERNAL, since its handler's metadata cannot be sent.
+func failUnusable(request *C.lb_grpc_request, reason error) {
+	var args arguments
+	defer args.Unpin()
+	why := url.PathEscape("cannot send the handler's metadata: " + reason.Error())
+	trailers := []byte("grpc-status:13\ngrpc-message:" + why + "\nlanebreak-outcome:unknown\n")
+	C.lb_error_free(C.lb_grpc_respond(request, C.lb_bytes{}, C.lb_bytes{}, args.bytes(trailers)))
 }

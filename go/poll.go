@@ -126,10 +126,8 @@ func (e *Endpoint) pollFor(s *submission) {
 func (e *Endpoint) pollOnce(b *batch) error {
 	err := takeError(C.lb_poll(e.handle, &b.completions[0], C.size_t(len(b.completions)), 0, &b.count))
 	for _, completion := range b.completions[:b.count] {
-		if completion.job != nil {
+		if completion.job != nil || completion.token == C.LB_GRPC_TOKEN {
 			e.dispatch(completion.job)
-		} else if completion.token == C.LB_GRPC_TOKEN {
-			go e.serveGRPC()
 		} else if wake := e.waiters.remove(completion.token); wake != nil {
 			wake()
 		}

@@ -65,27 +65,32 @@ func (r *Request) Lend(onReturn func()) {
 
 var noAnswer = &Status{Message: "the handler gave no answer"}
 
-// dispatch gives a request to an idle goroutine, or else to a new one.
+// dispatch gives a request to an idle goroutine, or else to a new one. With no job, it is the next request of gRPC.
 func (e *Endpoint) dispatch(job *C.lb_job) {
 	e.unstarted.Add(1)
 	select {
 	case e.requests <- job:
 	default:
-		go func(job *C.lb_job) {
-			for ; job != nil; e.idle.Add(-1) {
-				e.serve(job)
-				if job = nil; e.idle.Add(1) <= maxIdle {
-					job = <-e.requests
-				}
-			}
-		}(job)
+		go e.work(job)
+	}
+}
+
+func (e *Endpoint) work(job *C.lb_job) {
+	for goesOn := true; goesOn; e.idle.Add(-1) {
+		if e.unstarted.Add(-1); job != nil {
+			e.serve(job)
+		} else {
+			e.serveGRPC()
+		}
+		if goesOn = e.idle.Add(1) <= maxIdle; goesOn {
+			job, goesOn = <-e.requests
+		}
 	}
 }
 
 // serve runs a request's handler, and answers once however that ends. A goroutine may begin long after it was made, so it starts
 // its request itself.
 func (e *Endpoint) serve(job *C.lb_job) {
-	e.unstarted.Add(-1)
 	started, raw := time.Now(), C.lb_start(job)
 	if raw == nil {
 		return

@@ -9,7 +9,7 @@ typedef struct {
 	size_t count;
 	uint64_t timeout_us, token;
 	lb_error *error;
-	bool has_completed;
+	bool is_grpc, has_completed;
 } step;
 
 static step step_or_submit(step it) {
@@ -20,7 +20,10 @@ static step step_or_submit(step it) {
 // The last of the steps is zero.
 static void submit_each(void *steps) {
 	for (step *it = steps; it->endpoint; it++) {
-		it->error = lb_submit(it->endpoint, (lb_call *)it->calls, (lb_result *)it->results, it->count, it->timeout_us, it->token);
+		lb_call *calls = (lb_call *)it->calls;
+		lb_result *results = (lb_result *)it->results;
+		it->error = it->is_grpc ? lb_grpc_submit(it->endpoint, calls, results, it->timeout_us, it->token)
+		                        : lb_submit(it->endpoint, calls, results, it->count, it->timeout_us, it->token);
 	}
 }
 
@@ -43,6 +46,8 @@ type submission struct {
 	calls           []C.lb_call
 	results         []C.lb_result
 	began, deadline time.Time
+	// It is one unary call of gRPC, whose deadline may be zero for none.
+	isGRPC bool
 
 	// Once the library has it, token or err is set.
 	submitted sync.WaitGroup
@@ -73,8 +78,11 @@ func newSubmission(ctx context.Context, calls []Call) *submission {
 	return s
 }
 
-// timeout is never 0, which the library takes for none.
+// timeout is 0 only if there is none.
 func (s *submission) timeout() C.uint64_t {
+	if s.deadline.IsZero() {
+		return 0
+	}
 	return C.uint64_t(max(time.Until(s.deadline).Microseconds(), 0) + 1)
 }
 
@@ -89,19 +97,23 @@ func (e *Endpoint) run(ctx context.Context, s *submission) {
 	defer e.openSteps.Add(-1)
 	if !hasCompany || len(s.calls) != 1 {
 		// Beside other calls, polling would only take their processor time.
-		e.start([]*submission{s}, !hasCompany)
+		e.start([]*submission{s}, !hasCompany && !s.isGRPC)
 	} else if e.loneCalls.add(s) {
 		go e.loneCalls.sendInTurn(true, e.startLoneCalls)
 	}
 	if s.hasCompleted() {
 		return
 	}
+	var due <-chan time.Time
+	if !s.isGRPC {
+		// Of timers that fire together, only the last has its goroutine run next. So this one comes after the context's.
+		due = time.After(time.Until(s.deadline) + time.Millisecond)
+	}
 	select {
 	case <-s.completed:
 	case <-ctx.Done():
 		e.hurry(s)
-	// Of timers that fire together, only the last has its goroutine run next. So this one comes after the context's.
-	case <-time.After(time.Until(s.deadline) + time.Millisecond):
+	case <-due:
 		e.hurry(s)
 	}
 }
@@ -112,7 +124,7 @@ func (e *Endpoint) hurry(s *submission) {
 	// program that takes hundreds of milliseconds, so a step that is due does their work itself.
 	e.loneCalls.flush(e.startLoneCalls)
 	// At a deadline the library ends each call itself, and says what it knows of each.
-	if time.Until(s.deadline) > 0 {
+	if s.deadline.IsZero() || time.Until(s.deadline) > 0 {
 		s.submitted.Wait()
 		e.cancel(s.token)
 	}
@@ -152,7 +164,7 @@ func (e *Endpoint) start(batch []*submission, polls bool) {
 		}
 		s.token = e.waiters.add(func() { close(s.completed) })
 		steps[i] = C.step{endpoint: e.handle, calls: address(s.calls), results: address(s.results), count: C.size_t(len(s.calls)), token: s.token}
-		steps[i].timeout_us = s.timeout()
+		steps[i].timeout_us, steps[i].is_grpc = s.timeout(), C.bool(s.isGRPC)
 	}
 	if polls && !e.closed {
 		steps[0] = C.step_or_submit(steps[0])

@@ -1,116 +1,130 @@
 package lbgrpc
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"math"
 	"net"
-	"net/http"
 	"net/netip"
-	"net/url"
+	"strings"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/stats"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
 	"lanebreak"
 )
 
-// A bridge gives the calls of one endpoint to the gRPC server, as requests of HTTP/2.
+// A bridge runs the calls of one endpoint with the gRPC server's handlers and options. Each takes one goroutine: ServeHTTP would
+// take four, and more processor time than a whole call by HTTP/2.
 type bridge struct {
 	server *Server
 	local  net.Addr
 
-	isUnary            map[string]bool
-	takesUnknownMethod bool
-	needsHTTP2         bool
-	maxHeaderBytes     uint32
+	// methods has nil for one that streams.
+	methods map[string]*method
+	// unknown takes all other methods, unless it is nil.
+	unknown *method
+
+	needsHTTP2          bool
+	maxHeaderBytes      uint32
+	maxReceive, maxSend int
+	stats               stats.Handler
+	// These are nil unless an option forces them on every call.
+	codec      codec
+	compressor grpc.Compressor
+}
+
+type method struct {
+	service any
+	// A unary method's handler calls the unary interceptors itself.
+	*grpc.StreamDesc
 }
 
 func newBridge(s *Server, listener net.Listener) *bridge {
-	b := &bridge{server: s, local: listener.Addr(), isUnary: map[string]bool{}, needsHTTP2: s.needsHTTP2(listener), maxHeaderBytes: math.MaxUint32}
-	for name, service := range s.GetServiceInfo() {
-		for _, method := range service.Methods {
-			b.isUnary["/"+name+"/"+method.Name] = !method.IsClientStream && !method.IsServerStream
-		}
+	f, inner := s.fields, s.Server
+	b := &bridge{
+		server: s, local: listener.Addr(), methods: f.methodsOf(inner), needsHTTP2: s.needsHTTP2(listener), maxHeaderBytes: math.MaxUint32,
+		maxReceive: *f.maxReceive.of(inner), maxSend: *f.maxSend.of(inner), stats: *f.stats.of(inner), compressor: *f.compressor.of(inner),
 	}
-	b.takesUnknownMethod = *s.fields.unknownMethods.of(s.Server) != nil
-	if limit := *s.fields.maxHeaderBytes.of(s.Server); limit != nil {
+	b.codec, _ = f.codec.value(inner).Interface().(codec)
+	if unknown := *f.unknownMethods.of(inner); unknown != nil {
+		b.unknown = &method{StreamDesc: unknown}
+	}
+	if limit := *f.maxHeaderBytes.of(inner); limit != nil {
 		b.maxHeaderBytes = *limit
 	}
 	return b
 }
 
-func (b *bridge) handle(ctx context.Context, request *lanebreak.GRPCRequest) {
+func (b *bridge) handle(ctx context.Context, request *lanebreak.GRPCRequest) (answer lanebreak.GRPCAnswer) {
+	if !b.server.handling.TryRLock() {
+		request.Refuse(uint32(codes.Unavailable), "the server is stopping")
+		return
+	}
+	defer b.server.handling.RUnlock()
 	md, _ := parseLines(request.Metadata)
-	// It would count from whenever it was read. The context has the deadline.
-	delete(md, "grpc-timeout")
-	if code, why := b.check(ctx, request.Method, md); code != codes.OK {
+	method, code, why := b.check(ctx, request.Method, md)
+	if code != codes.OK {
 		request.Refuse(uint32(code), why)
 		return
 	}
 
 	// The library wrote the address.
-	remote := net.TCPAddrFromAddrPort(netip.MustParseAddrPort(request.Peer))
-	run := &run{role: request.Role, peer: peer.Peer{Addr: remote, LocalAddr: b.local}, done: make(chan struct{})}
-	defer run.wait()
-	ctx, cancel := context.WithCancel(run.attach(ctx))
-	defer cancel()
-	defer context.AfterFunc(b.server.running, cancel)()
+	caller := peer.Peer{Addr: net.TCPAddrFromAddrPort(netip.MustParseAddrPort(request.Peer)), LocalAddr: b.local}
+	r := &run{bridge: b, request: request, peer: caller, contentType: md["content-type"][0], encoding: take(md, "grpc-encoding")}
+	r.accepted = md["grpc-accept-encoding"]
+	// The context has the deadline.
+	delete(md, "grpc-timeout")
+	defer context.AfterFunc(b.server.running, func() { request.Fail(stopped) })()
 
-	response := &recorder{request: request, header: http.Header{}, cancel: cancel}
-	admitted, err := b.server.admit(ctx, &tap.Info{FullMethodName: request.Method, Header: md})
-	if err != nil {
-		response.fail(err, "")
-		return
+	ctx = peer.NewContext(runContext{ctx, r}, &r.peer)
+	if b.stats != nil {
+		ctx = b.stats.TagConn(ctx, &stats.ConnTagInfo{RemoteAddr: caller.Addr, LocalAddr: caller.LocalAddr})
+		b.stats.HandleConn(ctx, &stats.ConnBegin{})
+		defer b.stats.HandleConn(ctx, &stats.ConnEnd{})
 	}
-	response.record(b.server.Server, (&http.Request{
-		Method: http.MethodPost, ProtoMajor: 2, URL: &url.URL{Path: request.Method}, Header: headerOf(admitted),
-		RemoteAddr: request.Peer, Body: io.NopCloser(bytes.NewReader(request.Body)),
-	}).WithContext(admitted))
-	switch {
-	case b.server.running.Err() != nil:
-		response.fail(status.Error(codes.Unknown, "lbgrpc: the server stopped"), outcomeUnknown)
-	case response.err != nil:
-		response.fail(response.err, outcomeUnknown)
-	case !response.hasStatus() && ended(admitted) != nil:
-		response.fail(ended(admitted), outcomeUnknown)
-	default:
-		response.send()
+	defer r.closeTransport()
+	if admitted, err := b.server.admit(ctx, &tap.Info{FullMethodName: request.Method, Header: md}); err != nil {
+		answer.Trailers = appendStatus(nil, status.Convert(err))
+	} else if answer = r.serve(admitted, method); b.server.running.Err() != nil {
+		answer = lanebreak.GRPCAnswer{Trailers: stopped}
 	}
+	return answer
 }
 
-// check finds any reason not to execute a call, and decodes its binary metadata.
-func (b *bridge) check(ctx context.Context, method string, md metadata.MD) (codes.Code, string) {
-	switch isUnary, isKnown := b.isUnary[method]; {
+var stopped = unknownOutcome(status.Error(codes.Unknown, "lbgrpc: the server stopped"))
+
+// unknownOutcome gives the trailers of a call whose handler has begun, and whose answer cannot be given.
+func unknownOutcome(err error) []byte {
+	return appendLine(appendStatus(nil, status.Convert(err)), OutcomeKey, outcomeUnknown)
+}
+
+// check finds a call's method, or else a reason not to execute it. It decodes the binary metadata.
+func (b *bridge) check(ctx context.Context, name string, md metadata.MD) (*method, codes.Code, string) {
+	method, isKnown := b.methods[name]
+	if !isKnown {
+		method = b.unknown
+	}
+	switch kinds := md["content-type"]; {
 	case b.needsHTTP2:
-		return codes.Unauthenticated, "the server's listener or credentials may check clients: call it by HTTP/2, or set its KeysReplaceCredentials"
+		return nil, codes.Unauthenticated, "the server's listener or credentials may check clients: call it by HTTP/2, or set its KeysReplaceCredentials"
 	case b.server.running.Err() != nil:
-		return codes.Unavailable, "the server is stopping"
-	case !isUnary && (isKnown || !b.takesUnknownMethod):
-		return codes.Unimplemented, "the server has no unary method " + method
+		return nil, codes.Unavailable, "the server is stopping"
+	case method == nil || strings.LastIndexByte(name, '/') < 1:
+		return nil, codes.Unimplemented, "the server has no unary method " + name
+	case len(kinds) == 0 || !strings.HasPrefix(kinds[0], baseContentType):
+		return nil, codes.Internal, "the content-type is not gRPC's"
 	case headerBytes(md) > b.maxHeaderBytes:
-		return codes.Internal, fmt.Sprintf("the metadata is over the server's limit of %d bytes", b.maxHeaderBytes)
+		return nil, codes.Internal, fmt.Sprintf("the metadata is over the server's limit of %d bytes", b.maxHeaderBytes)
 	case decodeBinary(md) != nil:
-		return codes.Internal, "the binary metadata is malformed"
+		return nil, codes.Internal, "the binary metadata is malformed"
 	}
-	return status.Code(ended(ctx)), "the call has ended"
-}
-
-// headerOf gives a context's metadata, which a tap handle may have changed, as HTTP has it.
-func headerOf(ctx context.Context) http.Header {
-	md, _ := metadata.FromIncomingContext(ctx)
-	header := make(http.Header, len(md))
-	for name, values := range md {
-		for _, value := range values {
-			header.Add(name, encodeBinary(name, value))
-		}
-	}
-	return header
+	return method, status.Code(ended(ctx)), "the call has ended"
 }
 
 // headerBytes counts as HTTP/2 does: RFC 9113, section 6.5.2.

@@ -183,7 +183,9 @@ func (c *unaryCall) configure(ctx context.Context, method string, options []grpc
 			creds = option.Creds
 		}
 	}
-	c.contentType = strings.TrimSuffix("application/grpc+"+subtype, "+")
+	if c.contentType = baseContentType; subtype != "" {
+		c.contentType += "+" + subtype
+	}
 	if c.codec == nil {
 		if c.codec = encoding.GetCodecV2(cmp.Or(subtype, "proto")); c.codec == nil {
 			return status.Errorf(codes.Internal, "lbgrpc: no CodecV2 is registered as %q", subtype)

@@ -22,10 +22,6 @@ const lacksKey = "lbgrpc: a call by HTTP/2 has no key, and the server's AllowWit
 
 // admitWithoutKey is the tap handle of the HTTP/2 listener and of ServeHTTP, so it comes before all of the user's code.
 func (s *Server) admitWithoutKey(ctx context.Context, call *tap.Info) (context.Context, error) {
-	// The bridge has admitted its own calls already.
-	if runOf(ctx) != nil {
-		return ctx, nil
-	}
 	// The listener stays open while GracefulStop waits for the calls that came by Lanebreak.
 	if s.stopped.Load() {
 		return nil, status.Error(codes.Unavailable, "lbgrpc: the server is stopping")

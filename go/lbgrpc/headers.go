@@ -3,8 +3,8 @@ package lbgrpc
 import (
 	"bytes"
 	"encoding/base64"
-	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -21,26 +21,46 @@ var reserved = map[string]bool{
 	"grpc-accept-encoding": true, "grpc-message-type": true, "grpc-message": true, "grpc-status": true,
 }
 
+const baseContentType = "application/grpc"
+
 // requestHeaders writes a line "name:value" for each header.
 func requestHeaders(contentType string, md metadata.MD) ([]byte, error) {
-	lines := fmt.Appendf(nil, "content-type:%s\nte:trailers\n", contentType)
-	if accepted := acceptedEncodings(); accepted != "" {
-		lines = fmt.Appendf(lines, "grpc-accept-encoding:%s\n", accepted)
-	}
 	for name, values := range md {
-		if reserved[name] || strings.HasPrefix(name, ":") {
-			continue
-		}
-		for _, value := range values {
-			value = encodeBinary(name, value)
-			if name == "" || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789-_.") != "" ||
-				strings.ContainsFunc(value, func(r rune) bool { return r < ' ' || r > '~' }) {
-				return nil, status.Errorf(codes.Internal, "lbgrpc: the metadata %q has a character that gRPC does not allow", name)
-			}
-			lines = fmt.Appendf(lines, "%s:%s\n", name, value)
+		isText := !strings.HasSuffix(name, "-bin")
+		isBad := name == "" || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789-_.") != "" ||
+			isText && slices.ContainsFunc(values, isUnprintable)
+		if isBad && len(values) > 0 && !isReserved(name) {
+			return nil, status.Errorf(codes.Internal, "lbgrpc: the metadata %q has a character that gRPC does not allow", name)
 		}
 	}
-	return lines, nil
+	lines := appendLine(nil, "content-type", contentType)
+	if accepted := acceptedEncodings(); accepted != "" {
+		lines = appendLine(lines, "grpc-accept-encoding", accepted)
+	}
+	return appendMetadata(lines, md), nil
+}
+
+func isUnprintable(text string) bool {
+	return strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' })
+}
+
+func isReserved(name string) bool { return reserved[name] || strings.HasPrefix(name, ":") }
+
+// Neither a name nor a value may begin another field. The library refuses a name that has a space.
+var inName, inValue = strings.NewReplacer("\n", " ", ":", " "), strings.NewReplacer("\n", " ", "\r", " ")
+
+func appendMetadata(lines []byte, md metadata.MD) []byte {
+	for name, values := range md {
+		for i := 0; i < len(values) && !isReserved(name); i++ {
+			lines = appendLine(lines, inName.Replace(name), inValue.Replace(encodeBinary(name, values[i])))
+		}
+	}
+	return lines
+}
+
+func appendLine(lines []byte, name, value string) []byte {
+	lines = slices.Grow(lines, len(name)+len(value)+2)
+	return append(append(append(append(lines, name...), ':'), value...), '\n')
 }
 
 // parseLines reads headers up to an empty line or the end, and gives what follows them too.
@@ -83,12 +103,15 @@ func take(md metadata.MD, name string) string {
 
 const detailsKey = "grpc-status-details-bin"
 
-// statusLines writes trailers that have only a status. As in grpc-go, details that cannot be marshalled are left out.
-func statusLines(given *status.Status) []byte {
-	lines := fmt.Appendf(nil, "grpc-status:%d\ngrpc-message:%s\n", given.Code(), url.PathEscape(given.Message()))
+// appendStatus writes a status as trailers. As in grpc-go, details that cannot be marshalled are left out.
+func appendStatus(lines []byte, given *status.Status) []byte {
+	lines = appendLine(lines, "grpc-status", strconv.Itoa(int(given.Code())))
+	if given.Message() != "" {
+		lines = appendLine(lines, "grpc-message", url.PathEscape(strings.ToValidUTF8(given.Message(), "\uFFFD")))
+	}
 	if whole := given.Proto(); len(whole.GetDetails()) > 0 {
 		if details, err := proto.Marshal(whole); err == nil {
-			lines = fmt.Appendf(lines, "%s:%s\n", detailsKey, encodeBinary(detailsKey, string(details)))
+			lines = appendLine(lines, detailsKey, encodeBinary(detailsKey, string(details)))
 		}
 	}
 	return lines
@@ -101,6 +124,9 @@ func takeStatus(trailers metadata.MD) *status.Status {
 		return status.New(codes.Unknown, "lbgrpc: the response has no status")
 	}
 	message := take(trailers, "grpc-message")
+	if code == uint64(codes.OK) {
+		return nil
+	}
 	if decoded, err := url.PathUnescape(message); err == nil {
 		message = decoded
 	}

@@ -11,7 +11,7 @@ func (f *serverFields) surround(server *grpc.Server) {
 	unary, stream := f.unaryInterceptor.of(server), f.streamInterceptor.of(server)
 	usersUnary, usersStream := *unary, *stream
 	*unary = func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
-		if f.noteEncodings(ctx); usersUnary == nil {
+		if usersUnary == nil {
 			response, err = handler(ctx, request)
 		} else {
 			response, err = usersUnary(ctx, request, info, handler)
@@ -19,7 +19,7 @@ func (f *serverFields) surround(server *grpc.Server) {
 		return response, f.sendable(ctx, err)
 	}
 	*stream = func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-		if f.noteEncodings(stream.Context()); usersStream == nil {
+		if usersStream == nil {
 			return f.sendable(stream.Context(), handler(service, stream))
 		}
 		return f.sendable(stream.Context(), usersStream(service, stream, info, handler))

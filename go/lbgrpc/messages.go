@@ -2,8 +2,9 @@ package lbgrpc
 
 import (
 	"bytes"
-	"context"
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -12,7 +13,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
 
@@ -29,10 +29,36 @@ func frame(message mem.BufferSlice) []byte {
 	return framed
 }
 
-// unframe gives the one message of a response's body.
+// frameCompressed uses the forced compressor, or else any that is registered under the name.
+func frameCompressed(message mem.BufferSlice, name string, forced grpc.Compressor) ([]byte, error) {
+	registered := encoding.GetCompressor(name)
+	if forced == nil && registered == nil {
+		return frame(message), nil
+	}
+	out := bytes.NewBuffer([]byte{1, 0, 0, 0, 0})
+	var err error
+	if forced != nil {
+		err = forced.Do(out, message.Materialize())
+	} else {
+		err = compress(registered, out, message.Materialize())
+	}
+	binary.BigEndian.PutUint32(out.Bytes()[1:], uint32(out.Len()-prefixBytes))
+	return out.Bytes(), err
+}
+
+func compress(compressor encoding.Compressor, out io.Writer, message []byte) error {
+	writer, err := compressor.Compress(out)
+	if err != nil {
+		return err
+	}
+	_, err = writer.Write(message)
+	return errors.Join(err, writer.Close())
+}
+
+// unframe gives the one message of a body.
 func unframe(body []byte, encodingName string, maxBytes int) (message []byte, err error) {
 	if len(body) < prefixBytes || int(binary.BigEndian.Uint32(body[1:])) != len(body)-prefixBytes {
-		return nil, status.Error(codes.Internal, "lbgrpc: the response is not one message")
+		return nil, status.Error(codes.Internal, "lbgrpc: the body is not one message")
 	}
 	maxBytes = min(maxBytes, maxMessageBytes)
 	if message = body[prefixBytes:]; body[0] != 0 {
@@ -41,11 +67,11 @@ func unframe(body []byte, encodingName string, maxBytes int) (message []byte, er
 			return nil, status.Errorf(codes.Internal, "lbgrpc: no compressor is registered as %q", encodingName)
 		}
 		if message, err = decompress(compressor, message, maxBytes+1); err != nil {
-			return nil, status.Errorf(codes.Internal, "lbgrpc: cannot decompress the response: %v", err)
+			return nil, status.Errorf(codes.Internal, "lbgrpc: cannot decompress the message: %v", err)
 		}
 	}
 	if len(message) > maxBytes {
-		return nil, status.Errorf(codes.ResourceExhausted, "lbgrpc: the response is longer than %d bytes", maxBytes)
+		return nil, status.Errorf(codes.ResourceExhausted, "lbgrpc: the message is longer than %d bytes", maxBytes)
 	}
 	return message, nil
 }
@@ -67,10 +93,30 @@ func acceptedEncodings() string {
 	return strings.Join(slices.DeleteFunc([]string{"gzip", "deflate", "snappy", "zstd", "lz4"}, isMissing), ",")
 }
 
-// noteEncodings tells the gRPC server which compressors a call's client has, as ServeHTTP does not.
-func (f *serverFields) noteEncodings(ctx context.Context) {
-	if runOf(ctx) != nil {
-		known := f.encodings.of(grpc.ServerTransportStreamFromContext(ctx))
-		*known = strings.Join(metadata.ValueFromIncomingContext(ctx, "grpc-accept-encoding"), ",")
+// A codec is the part of [encoding.CodecV2] that a server's forced codec has too.
+type codec interface {
+	Marshal(value any) (mem.BufferSlice, error)
+	Unmarshal(data mem.BufferSlice, value any) error
+}
+
+// codecNamed chooses as a server of grpc-go does: a codec of either version, or else protobuf's.
+func codecNamed(name string) codec {
+	name = cmp.Or(strings.ToLower(name), "proto")
+	if first := encoding.GetCodec(name); first != nil {
+		return codecV1{first}
+	} else if second := encoding.GetCodecV2(name); second != nil {
+		return second
 	}
+	return codecNamed("")
+}
+
+type codecV1 struct{ encoding.Codec }
+
+func (c codecV1) Marshal(value any) (mem.BufferSlice, error) {
+	data, err := c.Codec.Marshal(value)
+	return mem.BufferSlice{mem.SliceBuffer(data)}, err
+}
+
+func (c codecV1) Unmarshal(data mem.BufferSlice, value any) error {
+	return c.Codec.Unmarshal(data.Materialize(), value)
 }

@@ -1,7 +1,7 @@
 package lbgrpc
 
-// grpc-go's options are opaque, and those that only its HTTP/2 transport applies would be skipped without a word. So they are read
-// from its private fields, all of which are listed here. Some are guards, so nothing is served or called if one is missing.
+// grpc-go's options and handlers are opaque, and it takes no other transport than HTTP/2. So they are read from its private
+// fields, all of which are listed here. Some are guards, so nothing is served or called if one is missing.
 
 import (
 	"context"
@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/stats"
 	"google.golang.org/grpc/tap"
 )
 
@@ -44,23 +45,47 @@ type serverFields struct {
 	unknownMethods    field[*grpc.StreamDesc]
 	maxHeaderBytes    field[*uint32]
 
+	maxReceive, maxSend field[int]
+	stats               field[stats.Handler]
+	compressor          field[grpc.Compressor]
+	waitsForHandlers    field[bool]
+	codec, services     field[opaque]
+
 	tlsConfig field[*tls.Config]
 
-	// These are of a call's stream.
-	trailersMutex field[sync.Mutex]
-	trailers      field[metadata.MD]
-	encodings     field[string]
+	// These are of a service.
+	implementation field[any]
+	handlers       field[map[string]*grpc.StreamDesc]
+
+	// These are of a call's stream, and of its transport.
+	streamType, transportType reflect.Type
+	metadataMutex             field[sync.Mutex]
+	trailers                  field[metadata.MD]
+	method, encodings         field[string]
+	transport                 field[opaque]
+	writes                    field[chan func()]
+	closed                    field[chan struct{}]
 }
 
 var tlsType = reflect.TypeOf(credentials.NewTLS(nil))
 
 var findServerFields = sync.OnceValues(func() (*serverFields, error) {
-	stream, asksTap := probeServeHTTP()
+	probed, asksTap := probeServeHTTP()
 	if !asksTap {
 		// A replace directive can hold a program to a version below that of go.mod.
 		return nil, fmt.Errorf("lbgrpc: grpc-go %s is not supported, since its ServeHTTP asks no tap handle; use 1.86 or later", grpc.Version)
 	}
 	missing, server := new(missingFields), reflect.TypeFor[*grpc.Server]()
+	services, service := find[opaque](missing, server, "services"), reflect.Type(nil)
+	if all, _ := server.Elem().FieldByName("services"); all.Type != nil && all.Type.Kind() == reflect.Map {
+		service = all.Type.Elem()
+	}
+	stream, transport := reflect.TypeOf(probed), reflect.Type(nil)
+	if _, isUsable := probed.(transportStream); !isUsable {
+		stream = nil
+	} else if st := reflect.ValueOf(probed).Elem().FieldByName("st"); st.Kind() == reflect.Interface {
+		transport = st.Elem().Type()
+	}
 	return &serverFields{
 		find[tap.ServerInHandle](missing, server, "opts.inTapHandle"),
 		find[grpc.UnaryServerInterceptor](missing, server, "opts.unaryInt"),
@@ -68,18 +93,73 @@ var findServerFields = sync.OnceValues(func() (*serverFields, error) {
 		find[credentials.TransportCredentials](missing, server, "opts.creds"),
 		find[*grpc.StreamDesc](missing, server, "opts.unknownStreamDesc"),
 		find[*uint32](missing, server, "opts.maxHeaderListSize"),
+		find[int](missing, server, "opts.maxReceiveMessageSize"),
+		find[int](missing, server, "opts.maxSendMessageSize"),
+		find[stats.Handler](missing, server, "statsHandler"),
+		find[grpc.Compressor](missing, server, "opts.cp"),
+		find[bool](missing, server, "opts.waitForHandlers"),
+		find[opaque](missing, server, "opts.codec"),
+		services,
 		find[*tls.Config](missing, tlsType, "config"),
+		find[any](missing, service, "serviceImpl"),
+		find[map[string]*grpc.StreamDesc](missing, service, "streams"),
+		stream, transport,
 		find[sync.Mutex](missing, stream, "hdrMu"),
 		find[metadata.MD](missing, stream, "trailer"),
+		find[string](missing, stream, "method"),
 		find[string](missing, stream, "clientAdvertisedCompressors"),
+		find[opaque](missing, stream, "st"),
+		find[chan func()](missing, transport, "writes"),
+		find[chan struct{}](missing, transport, "closedCh"),
 	}, missing.err()
 })
+
+// methodsOf gives a server's methods by their full names, with nil for each that streams.
+func (f *serverFields) methodsOf(server *grpc.Server) map[string]*method {
+	methods := map[string]*method{}
+	for serviceName, service := range f.services.value(server).Seq2() {
+		for name, handler := range *f.handlers.of(service.Interface()) {
+			name = "/" + serviceName.String() + "/" + name
+			if methods[name] = nil; !handler.ClientStreams && !handler.ServerStreams {
+				methods[name] = &method{*f.implementation.of(service.Interface()), handler}
+			}
+		}
+	}
+	return methods
+}
+
+// newStream makes a stream like those of ServeHTTP. All that it can ask of its transport is to send its headers.
+func (f *serverFields) newStream(method, encodings string, writes chan func(), closed chan struct{}) transportStream {
+	stream, transport := reflect.New(f.streamType.Elem()).Interface(), reflect.New(f.transportType.Elem())
+	*f.writes.of(transport.Interface()), *f.closed.of(transport.Interface()) = writes, closed
+	*f.method.of(stream), *f.encodings.of(stream) = method, encodings
+	f.transport.value(stream).Set(transport)
+	return stream.(transportStream)
+}
+
+// metadataOf copies what a handler has set.
+func (f *serverFields) metadataOf(stream transportStream) (headers, trailers metadata.MD) {
+	mutex := f.metadataMutex.of(stream)
+	mutex.Lock()
+	defer mutex.Unlock()
+	headers, _ = stream.Header()
+	return headers, f.trailers.of(stream).Copy()
+}
 
 // A field is the way to one private field.
 type field[T any] []int
 
 func (f field[T]) of(object any) *T {
 	return (*T)(reflect.ValueOf(object).Elem().FieldByIndex(f).Addr().UnsafePointer())
+}
+
+// opaque stands for a type that cannot be named here.
+type opaque struct{}
+
+// value is for an opaque field.
+func (f field[T]) value(object any) reflect.Value {
+	private := reflect.ValueOf(object).Elem().FieldByIndex(f)
+	return reflect.NewAt(private.Type(), private.Addr().UnsafePointer()).Elem()
 }
 
 // find follows a path of names from a pointer's type. A field that has another type than T is missing.
@@ -94,7 +174,7 @@ func find[T any](missing *missingFields, kind reflect.Type, path string) (found 
 		}
 		kind, found = next.Type, append(found, next.Index...)
 	}
-	if kind != reflect.TypeFor[T]() {
+	if wanted := reflect.TypeFor[T](); kind == nil || kind != wanted && wanted != reflect.TypeFor[opaque]() {
 		*missing = append(*missing, path)
 	}
 	return found
@@ -110,14 +190,14 @@ func (m *missingFields) err() error {
 		grpc.Version, strings.Join(*m, ", "))
 }
 
-// probeServeHTTP gives what only a call reveals: the internal type of its stream, and whether it passes the tap handle. That call
+// probeServeHTTP gives what only a call reveals: its stream, whose type is internal, and whether it passes the tap handle. That call
 // stays in memory.
-func probeServeHTTP() (kind reflect.Type, asksTap bool) {
+func probeServeHTTP() (probed grpc.ServerTransportStream, asksTap bool) {
 	server := grpc.NewServer(grpc.InTapHandle(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
 		asksTap = true
 		return ctx, nil
 	}), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-		kind = reflect.TypeOf(grpc.ServerTransportStreamFromContext(stream.Context()))
+		probed = grpc.ServerTransportStreamFromContext(stream.Context())
 		return nil
 	}))
 	defer server.Stop()
@@ -125,7 +205,7 @@ func probeServeHTTP() (kind reflect.Type, asksTap bool) {
 		Method: http.MethodPost, ProtoMajor: 2, URL: &url.URL{Path: "/lanebreak.Check/Stream"}, Body: http.NoBody,
 		Header: http.Header{"Content-Type": {"application/grpc"}},
 	})
-	return kind, asksTap
+	return probed, asksTap
 }
 
 type discarded struct{}

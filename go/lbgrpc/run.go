@@ -1,101 +1,153 @@
 package lbgrpc
 
 import (
+	"cmp"
 	"context"
-	"net/http"
-	"sync"
-	"sync/atomic"
+	"io"
+	"strings"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/stats"
 	"google.golang.org/grpc/status"
+
+	"lanebreak"
 )
 
-// A run is in the context of each call that came by Lanebreak.
+// A run is one call that came by Lanebreak, and the [grpc.ServerStream] of its handler.
 type run struct {
-	role string
-	peer peer.Peer
-	// The gRPC server's work on the call may outlast ServeHTTP, which returns at a cancellation.
-	hasBegun  atomic.Bool
-	done      chan struct{}
-	finishing sync.Once
+	*bridge
+	request *lanebreak.GRPCRequest
+	peer    peer.Peer
+	// The request's headers say these. accepted has the compressors of the client.
+	contentType, encoding string
+	accepted              []string
+
+	ctx         context.Context
+	transport   lazyTransport
+	hasReceived bool
+	// body has the messages that were sent, each with its prefix.
+	body []byte
+	// failure is that of a message. It ends the call, whatever the handler then returns.
+	failure error
 }
 
-type runKey struct{}
-
-func runOf(ctx context.Context) *run {
-	r, _ := ctx.Value(runKey{}).(*run)
-	return r
-}
-
-func (r *run) attach(ctx context.Context) context.Context {
-	ctx = context.WithValue(ctx, http.LocalAddrContextKey, r.peer.LocalAddr)
-	return context.WithValue(peer.NewContext(ctx, &r.peer), runKey{}, r)
-}
-
-// wait waits for the handler to return.
-func (r *run) wait() {
-	if r.hasBegun.Load() {
-		<-r.done
+// serve runs the handler, and tells any stats handler what grpc-go would.
+func (r *run) serve(ctx context.Context, method *method) (answer lanebreak.GRPCAnswer) {
+	name, began := r.request.Method, time.Time{}
+	if r.ctx = ctx; r.stats != nil {
+		md, _ := metadata.FromIncomingContext(ctx)
+		r.ctx, began = r.stats.TagRPC(ctx, &stats.RPCTagInfo{FullMethodName: name}), time.Now()
+		r.report(&stats.InHeader{FullMethod: name, RemoteAddr: r.peer.Addr, LocalAddr: r.local, Compression: r.encoding, Header: md})
+		r.report(&stats.Begin{BeginTime: began, IsClientStream: method.ClientStreams, IsServerStream: method.ServerStreams})
 	}
+	var err error
+	if method == r.unknown {
+		info := &grpc.StreamServerInfo{FullMethod: name, IsClientStream: true, IsServerStream: true}
+		err = (*r.server.fields.streamInterceptor.of(r.server.Server))(nil, r, info, method.Handler)
+	} else {
+		err = method.Handler(method.service, r)
+	}
+	result, isStatus := status.FromError(cmp.Or(r.failure, err))
+	if !isStatus {
+		result = status.FromContextError(err)
+	}
+
+	headers, trailers := r.closeTransport()
+	if r.stats != nil {
+		r.report(&stats.OutHeader{Header: headers, Compression: r.compression()})
+		r.report(&stats.OutTrailer{Trailer: trailers})
+		defer r.report(&stats.End{BeginTime: began, EndTime: time.Now(), Error: result.Err()})
+	}
+	if len(r.body) > prefixBytes+maxMessageBytes {
+		answer.Trailers = unknownOutcome(status.Errorf(codes.ResourceExhausted, "lbgrpc: the response is longer than %d bytes", maxMessageBytes))
+		return answer
+	}
+	if result.Code() != codes.OK && len(result.Proto().GetDetails()) > 0 {
+		delete(trailers, detailsKey)
+	}
+	return lanebreak.GRPCAnswer{Headers: r.headerLines(headers), Message: r.body, Trailers: appendMetadata(appendStatus(nil, result), trailers)}
 }
 
-// Role gives a handler or an interceptor the role of its caller's key. It reports false for a call that came by HTTP/2.
-func Role(ctx context.Context) (role string, onLanebreak bool) {
-	if r := runOf(ctx); r != nil {
-		return r.role, true
+func (r *run) report(event stats.RPCStats) { r.stats.HandleRPC(r.ctx, event) }
+
+func (r *run) headerLines(md metadata.MD) []byte {
+	lines := appendLine(nil, "content-type", r.contentType)
+	if name := r.compression(); name != "" {
+		lines = appendLine(lines, "grpc-encoding", name)
 	}
-	return "", false
+	return appendMetadata(lines, md)
 }
 
-// observer follows each run through the gRPC server. Only a stats handler comes before all of the user's interceptors and
-// stats handlers.
-type observer struct{}
-
-// TagRPC makes the caller's address a [*net.TCPAddr] again, as programs assume that it is. ServeHTTP gives it a private type.
-func (observer) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
-	if r := runOf(ctx); r != nil {
-		return peer.NewContext(withConnection{blamingDeadline(ctx), &r.peer}, &r.peer)
+// compression names the response's compressor, if it has one.
+func (r *run) compression() string {
+	if r.compressor != nil {
+		return r.compressor.Type()
 	}
-	return ctx
+	return r.transport.compression()
 }
 
-// blamingDeadline gives a context that ends with its parent, but never as cancelled once its deadline has passed. At that moment
-// ServeHTTP and the library each cancel the call too.
-func blamingDeadline(parent context.Context) context.Context {
-	deadline, ok := parent.Deadline()
-	if !ok {
-		return parent
+func (r *run) messageCodec() codec {
+	if r.codec != nil {
+		return r.codec
 	}
-	ctx, cancel := context.WithDeadline(context.WithoutCancel(parent), deadline)
-	context.AfterFunc(parent, func() {
-		if time.Until(deadline) > 0 {
-			cancel()
-		}
-	})
-	return ctx
+	return codecNamed(strings.TrimLeft(r.contentType[len(baseContentType):], "+;"))
 }
 
-func (observer) HandleRPC(ctx context.Context, event stats.RPCStats) {
-	if r := runOf(ctx); r != nil {
-		switch event.(type) {
-		case *stats.Begin:
-			r.hasBegun.Store(true)
-		case *stats.End:
-			r.finishing.Do(func() { close(r.done) })
-		}
+func (r *run) Context() context.Context        { return r.ctx }
+func (r *run) SetHeader(md metadata.MD) error  { return r.transportStream().SetHeader(md) }
+func (r *run) SendHeader(md metadata.MD) error { return r.transportStream().SendHeader(md) }
+func (r *run) SetTrailer(md metadata.MD)       { _ = r.transportStream().SetTrailer(md) }
+
+func (r *run) RecvMsg(into any) error {
+	if r.hasReceived {
+		return io.EOF
 	}
+	r.hasReceived = true
+	message, err := unframe(r.request.Body, r.encoding, r.maxReceive)
+	if err != nil {
+		return r.fail(err)
+	}
+	if err := r.messageCodec().Unmarshal(mem.BufferSlice{mem.SliceBuffer(message)}, into); err != nil {
+		return r.fail(status.Errorf(codes.Internal, "lbgrpc: cannot unmarshal the request: %v", err))
+	}
+	if wire := len(r.request.Body); r.stats != nil {
+		r.report(&stats.InPayload{Payload: into, Length: len(message), CompressedLength: wire - prefixBytes, WireLength: wire, RecvTime: time.Now()})
+	}
+	return nil
 }
 
-func (observer) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context { return ctx }
-func (observer) HandleConn(context.Context, stats.ConnStats)                       {}
-
-// ended gives the status of a context that has ended, and does not wait for its timer.
-func ended(ctx context.Context) error {
-	err := ctx.Err()
-	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) <= 0 {
-		err = context.DeadlineExceeded
+func (r *run) SendMsg(response any) error {
+	message, err := r.messageCodec().Marshal(response)
+	if err != nil {
+		return r.fail(status.Errorf(codes.Internal, "lbgrpc: cannot marshal the response: %v", err))
 	}
-	return status.FromContextError(err).Err()
+	defer message.Free()
+	framed, err := frameCompressed(message, r.compression(), r.compressor)
+	if err != nil {
+		return r.fail(status.Errorf(codes.Internal, "lbgrpc: cannot compress the response: %v", err))
+	}
+	length := len(framed) - prefixBytes
+	if length > r.maxSend {
+		return r.fail(status.Errorf(codes.ResourceExhausted, "lbgrpc: the response has %d bytes, and may have %d", length, r.maxSend))
+	}
+	// A second message makes the call fail at its client, so no more need be kept.
+	if r.body == nil {
+		r.body = framed
+	} else {
+		r.body = append(r.body, 0)
+	}
+	if r.stats != nil {
+		r.report(&stats.OutPayload{Payload: response, Length: message.Len(), CompressedLength: length, WireLength: len(framed), SentTime: time.Now()})
+	}
+	return nil
+}
+
+func (r *run) fail(err error) error {
+	r.failure = cmp.Or(r.failure, err)
+	return err
 }

@@ -18,8 +18,8 @@ import (
 // A server that stops waits at most this long for its clients to acknowledge the news.
 const lastWord = 500 * time.Millisecond
 
-// A Server is a [grpc.Server] that also serves its unary methods on Lanebreak. Those calls pass through the same server, with
-// its interceptors, stats handlers, codecs and limits on messages.
+// A Server is a [grpc.Server] that also serves its unary methods on Lanebreak. Those calls have the same handlers,
+// interceptors, stats handlers, codecs and limits on messages.
 type Server struct {
 	*grpc.Server
 	// Config has the settings of the endpoint. It may be changed before Serve.
@@ -39,6 +39,8 @@ type Server struct {
 	// running ends with Stop.
 	running context.Context
 	cancel  context.CancelFunc
+	// Each handler of a call by Lanebreak holds this for reading.
+	handling sync.RWMutex
 
 	mutex     sync.Mutex
 	endpoints []*lanebreak.Endpoint
@@ -47,8 +49,7 @@ type Server struct {
 
 // NewServer is [grpc.NewServer], with unary methods on Lanebreak too.
 func NewServer(options ...grpc.ServerOption) *Server {
-	first, last := []grpc.ServerOption{grpc.StatsHandler(observer{})}, []grpc.ServerOption{grpc.ChainUnaryInterceptor(startInTime)}
-	s := &Server{Server: grpc.NewServer(slices.Concat(first, options, last)...)}
+	s := &Server{Server: grpc.NewServer(append(slices.Clip(options), grpc.ChainUnaryInterceptor(startInTime))...)}
 	s.running, s.cancel = context.WithCancel(context.Background())
 	if s.fields, s.unsupported = findServerFields(); s.unsupported != nil {
 		// It could be reached past this package, and would have no guards.
@@ -89,13 +90,22 @@ func (s *Server) Stop() {
 		endpoint.Close()
 	}
 	s.Server.Stop()
+	if s.unsupported == nil && *s.fields.waitsForHandlers.of(s.Server) {
+		s.awaitHandlers()
+	}
 }
 
 // GracefulStop refuses new calls as not executed, and waits for those that have begun: first on Lanebreak, and then on HTTP/2.
 func (s *Server) GracefulStop() {
 	s.retireAll()
-	// This comes last, since it would cut off the calls that came by ServeHTTP.
 	s.Server.GracefulStop()
+	s.awaitHandlers()
+}
+
+// awaitHandlers also waits for those whose calls have ended.
+func (s *Server) awaitHandlers() {
+	s.handling.Lock()
+	defer s.handling.Unlock()
 }
 
 func (s *Server) retireAll() {

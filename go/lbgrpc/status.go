@@ -39,8 +39,11 @@ func (f *serverFields) sendable(ctx context.Context, err error) error {
 // withdrawOutcome takes another call's outcome out of the trailers that a handler has set. It reports whether the handler has
 // that call's code too, and the one that clients retry.
 func (f *serverFields) withdrawOutcome(ctx context.Context, code codes.Code) bool {
+	if r := runOf(ctx); r != nil && r.transport.ifMade() == nil {
+		return false
+	}
 	stream := grpc.ServerTransportStreamFromContext(ctx)
-	mutex := f.trailersMutex.of(stream)
+	mutex := f.metadataMutex.of(stream)
 	mutex.Lock()
 	defer mutex.Unlock()
 	trailers := *f.trailers.of(stream)
