@@ -27,7 +27,7 @@ func closeAmidCalls(t *testing.T, first string) {
 	open := func() *Endpoint {
 		endpoint, err := Open("127.0.0.1:0", Config{
 			WithoutKeys: true, Handlers: map[string]Handler{"echo": echo},
-			GRPC: func(_ context.Context, request *GRPCRequest) { _ = request.Respond(nil, request.Body, nil) },
+			GRPC: func(_ context.Context, request *GRPCRequest) { request.Respond(nil, request.Body, nil) },
 		})
 		if err != nil {
 			t.Fatal(err)

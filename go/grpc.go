@@ -12,7 +12,7 @@ typedef struct {
 // The last of the answers is zero. A request whose answer is unusable is kept.
 static void grpc_finish_each(void *answers) {
 	for (grpc_answer *it = answers; it->request; it++) {
-		if (it->trailers.length) it->error = lb_grpc_respond(it->request, it->headers, it->message, it->trailers);
+		if (it->message.length || it->trailers.length) it->error = lb_grpc_respond(it->request, it->headers, it->message, it->trailers);
 		if (!it->error) lb_grpc_free(it->request);
 	}
 }
@@ -49,17 +49,14 @@ func (e *Endpoint) CallGRPC(ctx context.Context, call Call) ([]byte, error) {
 	return clone(s.results[0].response, s.deadline), nil
 }
 
-// A GRPCHandler is for the package lbgrpc. Its request counts against the endpoint's memory until it returns. It gives the
-// answer, unless it has given one already.
-type GRPCHandler func(ctx context.Context, request *GRPCRequest) GRPCAnswer
-
-// A GRPCAnswer has the arguments of the C library's lb_grpc_respond. Its slices must not change.
-type GRPCAnswer struct{ Headers, Message, Trailers []byte }
+// A GRPCHandler is for the package lbgrpc. Its request counts against the endpoint's memory until it returns.
+type GRPCHandler func(ctx context.Context, request *GRPCRequest)
 
 // A GRPCRequest is the C library's lb_grpc_request. Only its first answer counts.
 type GRPCRequest struct {
 	Request
 	cancel context.CancelFunc
+	last   lastAnswer
 	mutex  sync.Mutex
 	// raw is nil once the handler has returned.
 	raw *C.lb_grpc_request
@@ -82,6 +79,12 @@ func (r *GRPCRequest) use(work func(args *arguments) *C.lb_error) {
 // SendHeaders sends the response's headers ahead of the rest.
 func (r *GRPCRequest) SendHeaders(headers []byte) {
 	r.use(func(args *arguments) *C.lb_error { return C.lb_grpc_send_headers(r.raw, args.bytes(headers)) })
+}
+
+// Respond ends the call once its handler has returned, with headers unless some have been sent. Only the handler's goroutine may
+// call it, and the slices must not change.
+func (r *GRPCRequest) Respond(headers, message, trailers []byte) {
+	r.last.headers, r.last.message, r.last.trailers = headers, message, trailers
 }
 
 // Fail ends the call before its handler has returned, with trailers that have the status. It cancels the handler's context.
@@ -127,12 +130,12 @@ func (e *Endpoint) serveGRPC() {
 	if raw == nil {
 		return
 	}
-	request, last := &GRPCRequest{raw: raw, cancel: cancel}, lastAnswer{request: raw}
+	request := &GRPCRequest{raw: raw, cancel: cancel, last: lastAnswer{request: raw}}
 	defer func() {
 		request.mutex.Lock()
 		request.raw = nil
 		request.mutex.Unlock()
-		e.finishGRPC(last)
+		e.finishGRPC(request.last)
 	}()
 	if !deadline.IsZero() {
 		var stop context.CancelFunc
@@ -141,17 +144,17 @@ func (e *Endpoint) serveGRPC() {
 	}
 	body, headers := clone(raw.message, deadline), clone(raw.headers, deadline)
 	request.Request = Request{Method: C.GoString(raw.method), Body: body, Metadata: headers, Peer: C.GoString(raw.peer), Role: C.GoString(raw.role)}
-	last.GRPCAnswer = e.grpc(ctx, request)
+	e.grpc(ctx, request)
 }
 
 type lastAnswer struct {
-	request *C.lb_grpc_request
-	GRPCAnswer
+	request                    *C.lb_grpc_request
+	headers, message, trailers []byte
 }
 
 // finishGRPC answers a request, and frees it.
 func (e *Endpoint) finishGRPC(answer lastAnswer) {
-	if len(answer.Message) > copyBytes {
+	if len(answer.message) > copyBytes {
 		finishTogether([]lastAnswer{answer})
 	} else if e.grpcAnswers.add(answer) {
 		e.grpcAnswers.sendInTurn(e.unstarted.Load() > 0, finishTogether)
@@ -164,7 +167,7 @@ func finishTogether(batch []lastAnswer) {
 	answers := make([]C.grpc_answer, len(batch)+1)
 	args.Pin(first(answers))
 	for i, it := range batch {
-		answers[i] = C.grpc_answer{it.request, args.bytes(it.Headers), args.bytes(it.Message), args.bytes(it.Trailers), nil}
+		answers[i] = C.grpc_answer{it.request, args.bytes(it.headers), args.bytes(it.message), args.bytes(it.trailers), nil}
 	}
 	C.grpc_finish_together(address(answers))
 	for _, it := range answers {

@@ -61,7 +61,7 @@ func newBridge(s *Server, listener net.Listener) *bridge {
 	return b
 }
 
-func (b *bridge) handle(ctx context.Context, request *lanebreak.GRPCRequest) (answer lanebreak.GRPCAnswer) {
+func (b *bridge) handle(ctx context.Context, request *lanebreak.GRPCRequest) {
 	if !b.server.handling.TryRLock() {
 		request.Refuse(uint32(codes.Unavailable), "the server is stopping")
 		return
@@ -89,12 +89,12 @@ func (b *bridge) handle(ctx context.Context, request *lanebreak.GRPCRequest) (an
 		defer b.stats.HandleConn(ctx, &stats.ConnEnd{})
 	}
 	defer r.closeTransport()
-	if admitted, err := b.server.admit(ctx, &tap.Info{FullMethodName: request.Method, Header: md}); err != nil {
-		answer.Trailers = appendStatus(nil, status.Convert(err))
-	} else if answer = r.serve(admitted, method); b.server.running.Err() != nil {
-		answer = lanebreak.GRPCAnswer{Trailers: stopped}
+	admitted, err := b.server.admit(ctx, &tap.Info{FullMethodName: request.Method, Header: md})
+	if err != nil {
+		request.Respond(nil, nil, appendStatus(nil, status.Convert(err)))
+	} else if r.serve(admitted, method); b.server.running.Err() != nil {
+		request.Respond(nil, nil, stopped)
 	}
-	return answer
 }
 
 var stopped = unknownOutcome(status.Error(codes.Unknown, "lbgrpc: the server stopped"))

@@ -37,7 +37,7 @@ type run struct {
 }
 
 // serve runs the handler, and tells any stats handler what grpc-go would.
-func (r *run) serve(ctx context.Context, method *method) (answer lanebreak.GRPCAnswer) {
+func (r *run) serve(ctx context.Context, method *method) {
 	name, began := r.request.Method, time.Time{}
 	if r.ctx = ctx; r.stats != nil {
 		md, _ := metadata.FromIncomingContext(ctx)
@@ -64,13 +64,14 @@ func (r *run) serve(ctx context.Context, method *method) (answer lanebreak.GRPCA
 		defer r.report(&stats.End{BeginTime: began, EndTime: time.Now(), Error: result.Err()})
 	}
 	if len(r.body) > prefixBytes+maxMessageBytes {
-		answer.Trailers = unknownOutcome(status.Errorf(codes.ResourceExhausted, "lbgrpc: the response is longer than %d bytes", maxMessageBytes))
-		return answer
+		tooLong := status.Errorf(codes.ResourceExhausted, "lbgrpc: the response is longer than %d bytes", maxMessageBytes)
+		r.request.Respond(nil, nil, unknownOutcome(tooLong))
+		return
 	}
 	if result.Code() != codes.OK && len(result.Proto().GetDetails()) > 0 {
 		delete(trailers, detailsKey)
 	}
-	return lanebreak.GRPCAnswer{Headers: r.headerLines(headers), Message: r.body, Trailers: appendMetadata(appendStatus(nil, result), trailers)}
+	r.request.Respond(r.headerLines(headers), r.body, appendMetadata(appendStatus(nil, result), trailers))
 }
 
 func (r *run) report(event stats.RPCStats) { r.stats.HandleRPC(r.ctx, event) }

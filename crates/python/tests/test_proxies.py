@@ -554,11 +554,8 @@ def test_a_long_trailer_arrives_whole_or_fails_its_call() -> None:
     run(test, style="threads")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="bug-idle-streams-through-the-proxies-fill-cores"
-)
 def test_idle_calls_do_not_each_keep_their_server_busy() -> None:
-    calls, settings, ack = 20, b"\0\0\0\4\0\0\0\0\0", b"\0\0\0\4\1\0\0\0\0"
+    calls, settings, ack = 1_000, b"\0\0\0\4\0\0\0\0\0", b"\0\0\0\4\1\0\0\0\0"
     probes: list[float] = []
     opened = asyncio.Semaphore(0)
 

@@ -3,6 +3,8 @@
 //! A probe is a `SETTINGS` frame that changes nothing, which a server must acknowledge. gRPC's servers close a
 //! connection that sends `PING`s so often. Each connection is probed for itself, since a server that is draining, or
 //! one of several behind a port, answers on some and not on others.
+//!
+//! Many connections take turns, so that idle calls cost little. As soon as one is silent, all are probed.
 
 use std::future::poll_fn;
 use std::io;
@@ -20,7 +22,7 @@ use h2::{Reason, SendStream};
 use http::Request;
 use socket2::SockRef;
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit};
+use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
 use super::socket::{H2_MAX_HEAD_BYTES, Socket, Tap};
@@ -30,6 +32,25 @@ use crate::proxy::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(350);
 /// Intervals are counted, and not time, so that a pause of this process is not held against the server.
 const MAX_UNANSWERED_INTERVALS: u8 = 4;
+
+/// So many connections are probed in an interval. A frozen process that has a sixteenth of a port's connections is then
+/// nearly always found in the first.
+const PROBES_PER_INTERVAL: usize = 64;
+
+/// The turns of one server's connections.
+#[derive(Debug)]
+pub struct Turns {
+    /// A connection holds a permit for the interval after its probe.
+    permits: Semaphore,
+    /// A connection was silent for all of its turn.
+    alarm: Notify,
+}
+
+impl Default for Turns {
+    fn default() -> Self {
+        Self { permits: Semaphore::new(PROBES_PER_INTERVAL), alarm: Notify::new() }
+    }
+}
 
 /// The connection closes once this and its calls have been dropped.
 #[derive(Debug)]
@@ -71,7 +92,11 @@ impl Probing {
 
 impl Connection {
     /// Returns once the server has spoken. Until then only its kernel has taken the connection, and it may never do so.
-    pub async fn open(address: &str, descriptor: OwnedSemaphorePermit) -> io::Result<Self> {
+    pub async fn open(
+        address: &str,
+        descriptor: OwnedSemaphorePermit,
+        turns: Arc<Turns>,
+    ) -> io::Result<Self> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         // Each cancelled call closes a connection. In `TIME_WAIT`, 470 a second would take every port from the others.
@@ -100,7 +125,7 @@ impl Connection {
         })
         .await?;
         let probing = Arc::<Probing>::default();
-        tokio::spawn(drive(driver, probing.clone(), tap.clone()).map(|()| drop(descriptor)));
+        tokio::spawn(drive(driver, probing.clone(), tap.clone(), turns).map(|()| drop(descriptor)));
         Ok(Self { sender, probing, tap, reports_cuts: OnceCell::new(), unsent: Arc::default() })
     }
 
@@ -131,8 +156,14 @@ impl Connection {
     }
 }
 
-async fn drive(mut driver: h2::client::Connection<Socket>, probing: Arc<Probing>, tap: Arc<Tap>) {
+async fn drive(
+    mut driver: h2::client::Connection<Socket>,
+    probing: Arc<Probing>,
+    tap: Arc<Tap>,
+    turns: Arc<Turns>,
+) {
     let (mut unanswered, mut interval) = (0, pin!(sleep(PROBE_INTERVAL)));
+    let (mut turn, mut is_alarmed) = (None, false);
     while unanswered < MAX_UNANSWERED_INTERVALS {
         // An interval lasts while there is more to read, which may have the answer.
         let interval_ends =
@@ -142,10 +173,28 @@ async fn drive(mut driver: h2::client::Connection<Socket>, probing: Arc<Probing>
             _ = &mut driver => return,
             () = interval_ends => {}
         }
-        let needs_none = unanswered == 0 && probing.is_idle.load(Relaxed);
-        // h2 refuses while the last `SETTINGS` has not been acknowledged.
-        let is_answered = needs_none || driver.set_initial_window_size(STREAM_WINDOW_BYTES).is_ok();
-        unanswered = if is_answered { 0 } else { unanswered + 1 };
+        let had_turn = turn.take().is_some();
+        if !tap.has_settings_ack.load(Relaxed) {
+            // After an alarm, the silence of the connection that raised it counts too.
+            unanswered += 1 + u8::from(std::mem::take(&mut is_alarmed));
+            if had_turn {
+                turns.alarm.notify_waiters();
+            }
+        } else if !probing.is_idle.load(Relaxed) {
+            probing.unanswered_intervals.store(0, Relaxed);
+            unanswered = 0;
+            turn = tokio::select! {
+                biased;
+                _ = &mut driver => return,
+                permit = turns.permits.acquire() => permit.ok(),
+                () = turns.alarm.notified() => None,
+            };
+            is_alarmed = turn.is_none();
+            let is_sent = driver.set_initial_window_size(STREAM_WINDOW_BYTES).is_ok();
+            tap.has_settings_ack.store(!is_sent, Relaxed);
+        } else {
+            unanswered = 0;
+        }
         probing.unanswered_intervals.store(unanswered, Relaxed);
         interval.set(sleep(PROBE_INTERVAL));
     }

@@ -1,14 +1,16 @@
-use tokio::io::AsyncWriteExt;
+use std::sync::atomic::AtomicUsize;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::advance;
 
 use super::*;
-use crate::proxy::frame::{DATA, END_HEADERS, END_STREAM, HEADERS, Head};
+use crate::proxy::frame::{
+    ACK, DATA, END_HEADERS, END_STREAM, HEAD_BYTES, HEADERS, Head, PREFACE_BYTES, SETTINGS,
+};
 
-const SETTINGS: u8 = 4;
 const PING: u8 = 6;
-const ACK: u8 = 0x1;
 const STATUS_200: &[u8] = b"\x88";
 const EMPTY_MESSAGE: &[u8] = &[0; 5];
 /// With their frames they are 420 KB.
@@ -33,7 +35,8 @@ async fn answered_call() -> (Connection, TcpStream, SendStream<Bytes>, h2::RecvS
         server
     };
     let descriptor = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-    let (connection, mut server) = tokio::join!(Connection::open(&address, descriptor), greeting);
+    let (connection, mut server) =
+        tokio::join!(Connection::open(&address, descriptor, Arc::default()), greeting);
     let (connection, mut head) = (connection.unwrap(), Vec::new());
     let (response, request) = connection.start(Request::post("http://a/b").body(()).unwrap()).unwrap();
     tokio::task::yield_now().await;
@@ -88,4 +91,73 @@ async fn a_response_that_had_all_come_when_its_server_closed_the_connection_is_w
         bytes += piece.unwrap().len();
     }
     assert_eq!(bytes, 30 * data.len());
+}
+
+/// Opens connections that take turns, to a server that answers the probes of all but those that are `frozen`. Gives the count
+/// of probes too.
+async fn taking_turns(count: usize, frozen: fn(usize) -> bool) -> (Vec<Connection>, Arc<Probed>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, probed) = (listener.local_addr().unwrap().to_string(), Arc::<Probed>::default());
+    let (turns, descriptors, mut all) =
+        (Arc::<Turns>::default(), Arc::new(Semaphore::new(count)), Vec::new());
+    for nth in 0..count {
+        let opening =
+            Connection::open(&address, descriptors.clone().try_acquire_owned().unwrap(), turns.clone());
+        let accepting = async {
+            tokio::spawn(acknowledge(listener.accept().await.unwrap().0, frozen(nth), probed.clone()))
+        };
+        all.push(tokio::join!(opening, accepting).0.unwrap());
+    }
+    (all, probed)
+}
+
+#[derive(Default)]
+struct Probed {
+    count: AtomicUsize,
+    has_frozen: AtomicBool,
+}
+
+async fn acknowledge(mut socket: TcpStream, freezes: bool, probed: Arc<Probed>) -> io::Result<()> {
+    socket.write_all(&[0, 0, 0, SETTINGS, 0, 0, 0, 0, 0]).await?;
+    socket.read_exact(&mut [0; PREFACE_BYTES]).await?;
+    loop {
+        let mut head = [0; HEAD_BYTES];
+        socket.read_exact(&mut head).await?;
+        let head = Head::read(&head).unwrap();
+        socket.read_exact(&mut vec![0; head.length]).await?;
+        if head.kind == SETTINGS && !head.has(ACK) && !(freezes && probed.has_frozen.load(Relaxed)) {
+            probed.count.fetch_add(1, Relaxed);
+            socket.write_all(&[0, 0, 0, SETTINGS, ACK, 0, 0, 0, 0]).await?;
+        }
+    }
+}
+
+/// The clock moves only in steps, between which the sockets are served.
+async fn pass(length: Duration) {
+    const STEP: Duration = Duration::from_millis(10);
+    for _ in 0..length.div_duration_f64(STEP) as u32 {
+        advance(STEP).await;
+        for _ in 0..100 {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn many_idle_calls_take_turns_and_all_of_a_frozen_process_end_within_two_seconds() {
+    const COUNT: usize = 6 * PROBES_PER_INTERVAL;
+    let is_frozen = |nth| nth % 8 == 0;
+    let (connections, probed) = taking_turns(COUNT, is_frozen).await;
+    tokio::time::pause();
+    pass(2 * PROBE_INTERVAL).await;
+    probed.count.store(0, Relaxed);
+    pass(10 * PROBE_INTERVAL).await;
+    assert!((9..=11).contains(&(probed.count.load(Relaxed) / PROBES_PER_INTERVAL)));
+
+    probed.has_frozen.store(true, Relaxed);
+    let given_up = || Vec::from_iter((0..COUNT).filter(|&nth| connections[nth].probing.is_given_up()));
+    pass(Duration::from_millis(1_300)).await;
+    assert_eq!(given_up(), []);
+    pass(Duration::from_millis(600)).await;
+    assert_eq!(given_up(), Vec::from_iter((0..COUNT).filter(|&nth| is_frozen(nth))));
 }

@@ -14,7 +14,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::timeout;
 
-use super::connection::Connection;
+use super::connection::{Connection, Turns};
 use crate::proxy::lock;
 
 /// Long enough to ride out a pause of the server's, and short enough to refuse a call within two seconds.
@@ -37,6 +37,7 @@ pub struct Pool {
     handshakes: Arc<Semaphore>,
     handshake_timed_out: Notify,
     connections: Mutex<Connections>,
+    turns: Arc<Turns>,
 }
 
 #[derive(Debug, Default)]
@@ -99,6 +100,7 @@ impl Pool {
             handshakes: Arc::new(Semaphore::new(MAX_HANDSHAKES)),
             handshake_timed_out: Notify::new(),
             connections: Mutex::default(),
+            turns: Arc::default(),
         }
     }
 
@@ -140,7 +142,9 @@ impl Pool {
     async fn open(self: Arc<Self>) -> io::Result<Lease> {
         let no_descriptor = |_| io::Error::other("the proxy has too many connections; raise its `ulimit -n`");
         let descriptor = self.descriptors.clone().try_acquire_owned().map_err(no_descriptor)?;
-        let opened = timeout(CONNECT_WITHIN, Connection::open(self.address.as_str(), descriptor)).await;
+        let opened =
+            timeout(CONNECT_WITHIN, Connection::open(self.address.as_str(), descriptor, self.turns.clone()))
+                .await;
         let mut connections = lock(&self.connections);
         let Ok(opened) = opened else {
             // If the busy ones are silent too, the server is paused, and not full.

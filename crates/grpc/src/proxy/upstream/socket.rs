@@ -12,7 +12,7 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::proxy::frame::{CONTINUATION, Follower, HEAD_BYTES, Head};
+use crate::proxy::frame::{ACK, CONTINUATION, Follower, HEAD_BYTES, Head, SETTINGS};
 use crate::proxy::lock;
 use crate::wire::MAX_ENCODED_BYTES;
 
@@ -35,6 +35,8 @@ pub struct Tap {
     greeting: Mutex<Vec<u8>>,
     has_yielded: AtomicBool,
     is_abandoned: AtomicBool,
+    /// Set as the server acknowledges our settings.
+    pub has_settings_ack: AtomicBool,
 }
 
 impl Tap {
@@ -72,8 +74,11 @@ impl Socket {
         Self { tcp, tap: Arc::default(), bytes_in_pass: 0, frames: Follower::default(), block_bytes: 0 }
     }
 
-    fn limit_blocks(&mut self, mut read: &[u8]) -> io::Result<()> {
+    fn follow_frames(&mut self, mut read: &[u8]) -> io::Result<()> {
         while let Some(head) = self.frames.next_in(&mut read) {
+            if head.kind == SETTINGS && head.has(ACK) {
+                self.tap.has_settings_ack.store(true, Relaxed);
+            }
             self.block_bytes = head.length + if head.kind == CONTINUATION { self.block_bytes } else { 0 };
             if self.block_bytes > MAX_BLOCK_BYTES {
                 return Err(io::Error::other(HEAD_TOO_LONG));
@@ -97,7 +102,7 @@ impl AsyncRead for Socket {
         let missing = GREETING_BYTES - greeting.len();
         greeting.extend(out.filled()[filled_before..].iter().take(missing));
         drop(greeting);
-        Poll::Ready(self.limit_blocks(&out.filled()[filled_before..]))
+        Poll::Ready(self.follow_frames(&out.filled()[filled_before..]))
     }
 }
 
