@@ -5,6 +5,7 @@ import "C"
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 )
@@ -69,4 +70,44 @@ func (c *handlerContext) end() {
 		c.cancel()
 		c.endpoint.waiters.remove(c.token)
 	}
+}
+
+// A servedContext is that of a stream's handler, or a gRPC call's. Its deadline is known only once the library may cancel it.
+type servedContext struct {
+	context.Context
+	cancel context.CancelFunc
+	mutex  sync.Mutex
+	// deadline is zero if there is none.
+	deadline time.Time
+}
+
+func newServedContext() *servedContext {
+	c := new(servedContext)
+	c.Context, c.cancel = context.WithCancel(context.Background())
+	return c
+}
+
+// setDeadline takes the library's word, in which 0 is none.
+func (c *servedContext) setDeadline(from time.Time, leftUs C.uint64_t) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if leftUs > 0 {
+		c.deadline = from.Add(time.Duration(min(leftUs, math.MaxInt64/1000)) * time.Microsecond)
+	}
+}
+
+// giveUp cancels the context, unless it is about to blame its deadline.
+func (c *servedContext) giveUp() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.deadline.IsZero() || time.Until(c.deadline) > 0 {
+		c.cancel()
+	}
+}
+
+func (c *servedContext) timed() (context.Context, context.CancelFunc) {
+	if c.deadline.IsZero() {
+		return c.Context, c.cancel
+	}
+	return context.WithDeadline(c.Context, c.deadline)
 }

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Config has an endpoint's settings. With the zero value it only calls, and its keys are in the file that
@@ -24,6 +25,8 @@ import (
 type Config struct {
 	// Handlers serve the methods of these names.
 	Handlers map[string]Handler
+	// Streams serve the streams and long calls of these names.
+	Streams map[string]StreamHandler
 	// GRPC serves unary calls of gRPC. The package lbgrpc sets it.
 	GRPC GRPCHandler
 
@@ -54,6 +57,8 @@ type Config struct {
 	MemoryBytes int
 	// HandlerQueue is how many requests may wait for their handlers to start.
 	HandlerQueue int
+	// MaxStreams is how many streams may be served at once: 16,384 by default.
+	MaxStreams int
 }
 
 // settings gives the names and values that the C library takes.
@@ -62,7 +67,7 @@ func (c *Config) settings() (settings [][2]string) {
 	for name, value := range map[string]any{
 		"key_file": c.KeyFile, "key": c.Key, "without_keys": c.WithoutKeys, "fail_fast": c.FailFast,
 		"admin": c.Admin, "link_gbps": c.LinkGbps, "mtu": c.MTU, "memory_bytes": c.MemoryBytes,
-		"handler_queue": c.HandlerQueue, "grpc": c.GRPC != nil,
+		"handler_queue": c.HandlerQueue, "max_streams": c.MaxStreams, "grpc": c.GRPC != nil,
 	} {
 		if value != "" && value != false && value != 0 && value != 0.0 {
 			add(name, fmt.Sprint(value))
@@ -82,6 +87,9 @@ func (c *Config) settings() (settings [][2]string) {
 	for method := range c.Handlers {
 		add("serve", method)
 	}
+	for method := range c.Streams {
+		add("serve_stream", method)
+	}
 	for _, alias := range c.Aliases {
 		add("alias", alias)
 	}
@@ -100,6 +108,7 @@ func (c *Config) settings() (settings [][2]string) {
 type Endpoint struct {
 	address  string
 	handlers map[string]Handler
+	streams  map[string]StreamHandler
 	grpc     GRPCHandler
 	hasKeys  bool
 
@@ -122,11 +131,19 @@ type Endpoint struct {
 	waiters waiters
 	polling sync.WaitGroup
 	closing sync.Once
+	// draining ends as a drain begins, and open once the endpoint has closed.
+	draining, open      context.Context
+	beginDrain, endOpen context.CancelFunc
 }
 
 // Open starts an endpoint on address, which is HOST:PORT, and the port after it. "0.0.0.0:0" suits one that only calls.
 func Open(address string, config Config) (*Endpoint, error) {
 	for method, handler := range config.Handlers {
+		if handler == nil {
+			return nil, invalid(fmt.Sprintf("the handler of %q is nil", method))
+		}
+	}
+	for method, handler := range config.Streams {
 		if handler == nil {
 			return nil, invalid(fmt.Sprintf("the handler of %q is nil", method))
 		}
@@ -150,6 +167,9 @@ func Open(address string, config Config) (*Endpoint, error) {
 	}
 	e := &Endpoint{address: C.GoString(C.lb_address(handle)), handlers: maps.Clone(config.Handlers), handle: handle}
 	e.requests, e.grpc, e.hasKeys = make(chan *C.lb_job), config.GRPC, !config.WithoutKeys
+	e.streams = maps.Clone(config.Streams)
+	e.open, e.endOpen = context.WithCancel(context.Background())
+	e.draining, e.beginDrain = context.WithCancel(e.open)
 	if err := e.startPolling(); err != nil {
 		C.lb_free(handle)
 		return nil, &Error{Kind: ErrSetup, Outcome: ErrNotExecuted, message: err.Error(), cause: err}
@@ -163,10 +183,23 @@ func (e *Endpoint) Address() string { return e.address }
 // HasKeys reports whether the endpoint's calls are encrypted and authenticated.
 func (e *Endpoint) HasKeys() bool { return e.hasKeys }
 
-// Drain answers new requests [ErrDraining] from now on, and waits until those that had begun have been answered.
+// Drain answers new requests and streams [ErrDraining] from now on, tells the handlers of streams, and waits until those that had
+// begun have ended. The end of ctx ends only the wait.
 func (e *Endpoint) Drain(ctx context.Context) error {
+	return e.drain(ctx, func(token C.uint64_t) *C.lb_error { return C.lb_drain(e.handle, token) })
+}
+
+// DrainWithin is like Drain, but the streams that are left after timeout are cut short. Their outcome is unknown.
+func (e *Endpoint) DrainWithin(timeout time.Duration) error {
+	return e.drain(context.Background(), func(token C.uint64_t) *C.lb_error {
+		return C.lb_drain_within(e.handle, C.uint64_t(max(timeout.Microseconds(), 0)), token)
+	})
+}
+
+func (e *Endpoint) drain(ctx context.Context, start func(token C.uint64_t) *C.lb_error) error {
 	drained := make(chan struct{})
-	_, err := e.submit(func() { close(drained) }, func(token C.uint64_t) *C.lb_error { return C.lb_drain(e.handle, token) })
+	_, err := e.submit(func() { close(drained) }, start)
+	e.beginDrain()
 	if err != nil {
 		return err
 	}
@@ -189,6 +222,7 @@ func (e *Endpoint) Close() error {
 		e.polling.Wait()
 		// Only the handlers still wait, for word of a cancellation.
 		e.waiters.wakeAll()
+		e.endOpen()
 		e.life.Lock()
 		defer e.life.Unlock()
 		C.lb_free(e.handle)

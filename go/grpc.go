@@ -23,7 +23,6 @@ import "C"
 
 import (
 	"context"
-	"math"
 	"net/url"
 	"sync"
 	"time"
@@ -105,24 +104,12 @@ func (r *GRPCRequest) Refuse(code uint32, message string) {
 // serveGRPC takes the next request, runs the handler, and frees the request however that ends.
 func (e *Endpoint) serveGRPC() {
 	var raw *C.lb_grpc_request
-	var deadline time.Time
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	// The library gives a call up at its deadline too, and then the context must blame the deadline.
-	var known sync.Mutex
-	giveUp := func() {
-		known.Lock()
-		defer known.Unlock()
-		if deadline.IsZero() || time.Until(deadline) > 0 {
-			cancel()
-		}
-	}
-	token, _ := e.submit(giveUp, func(token C.uint64_t) *C.lb_error {
+	ctx := newServedContext()
+	defer ctx.cancel()
+	token, _ := e.submit(ctx.giveUp, func(token C.uint64_t) *C.lb_error {
 		taken := time.Now()
-		if raw = C.lb_grpc_take(e.handle, token); raw != nil && raw.time_left_us > 0 {
-			known.Lock()
-			defer known.Unlock()
-			deadline = taken.Add(time.Duration(min(raw.time_left_us, math.MaxInt64/1000)) * time.Microsecond)
+		if raw = C.lb_grpc_take(e.handle, token); raw != nil {
+			ctx.setDeadline(taken, raw.time_left_us)
 		}
 		return nil
 	})
@@ -130,21 +117,18 @@ func (e *Endpoint) serveGRPC() {
 	if raw == nil {
 		return
 	}
-	request := &GRPCRequest{raw: raw, cancel: cancel, last: lastAnswer{request: raw}}
+	request := &GRPCRequest{raw: raw, cancel: ctx.cancel, last: lastAnswer{request: raw}}
 	defer func() {
 		request.mutex.Lock()
 		request.raw = nil
 		request.mutex.Unlock()
 		e.finishGRPC(request.last)
 	}()
-	if !deadline.IsZero() {
-		var stop context.CancelFunc
-		ctx, stop = context.WithDeadline(ctx, deadline)
-		defer stop()
-	}
-	body, headers := clone(raw.message, deadline), clone(raw.headers, deadline)
+	timed, stop := ctx.timed()
+	defer stop()
+	body, headers := clone(raw.message, ctx.deadline), clone(raw.headers, ctx.deadline)
 	request.Request = Request{Method: C.GoString(raw.method), Body: body, Metadata: headers, Peer: C.GoString(raw.peer), Role: C.GoString(raw.role)}
-	e.grpc(ctx, request)
+	e.grpc(timed, request)
 }
 
 type lastAnswer struct {

@@ -128,6 +128,8 @@ func (e *Endpoint) pollOnce(b *batch) error {
 	for _, completion := range b.completions[:b.count] {
 		if completion.job != nil || completion.token == C.LB_GRPC_TOKEN {
 			e.dispatch(completion.job)
+		} else if completion.token == C.LB_STREAM_TOKEN {
+			go e.serveStream()
 		} else if wake := e.waiters.remove(completion.token); wake != nil {
 			wake()
 		}

@@ -106,9 +106,7 @@ func (e *Endpoint) serve(job *C.lb_job) {
 	failure := noAnswer
 	defer func() {
 		if reason := recover(); reason != nil {
-			text := describe(reason)
-			slog.Error("lanebreak: a handler panicked", "method", request.Method, "panic", text, "stack", string(debug.Stack()))
-			failure = &Status{Message: "panic: " + text}
+			failure = panicked(request.Method, reason)
 		}
 		// The end of the context may set off a reuse of the response. A short one waits in a batch, so it is copied even if lent.
 		release := func() {}
@@ -127,6 +125,12 @@ func (e *Endpoint) serve(job *C.lb_job) {
 	response, err := e.handlers[request.Method](ctx, request)
 	// An error's methods are the user's code too, and may panic.
 	failure = statusOf(err)
+}
+
+func panicked(method string, reason any) *Status {
+	text := describe(reason)
+	slog.Error("lanebreak: a handler panicked", "method", method, "panic", text, "stack", string(debug.Stack()))
+	return &Status{Message: "panic: " + text}
 }
 
 func statusOf(err error) *Status {

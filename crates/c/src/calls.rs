@@ -123,7 +123,7 @@ impl lanebreak::Target for Target<'_> {
 
 impl Target<'_> {
     /// For a call that cannot be hedged.
-    fn only_peer(&self) -> Result<&dyn ToPeer> {
+    pub fn only_peer(&self) -> Result<&dyn ToPeer> {
         match self {
             Self::Named(peer, None) => Ok(peer),
             Self::Member(choice) => Ok(choice),

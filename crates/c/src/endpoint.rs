@@ -4,19 +4,24 @@ use std::ffi::{CString, c_char, c_int, c_void};
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::os::fd::{AsFd, AsRawFd};
 use std::ptr;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Release;
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
+use futures_util::future::{join, join_all};
 use lanebreak::fork::{Process, outside_fork};
 use lanebreak::{Endpoint, Handler, Job, Reader};
 use lanebreak_completion::{HeldSignals, Loans, Operation};
+use tokio::task::JoinSet;
 
 use crate::arguments::{array, required, text};
 use crate::error::{self, Result, guard, invalid, lb_error, setup};
-use crate::grpc::{Runtime, Serving};
 use crate::requests::{Incoming, lb_job, lb_request};
+use crate::runtime::Runtime;
 use crate::settings::{self, Settings, lb_setting};
 use crate::threads::{block_signals, open_aside};
+use crate::{grpc, streams, tasks};
 
 /// cbindgen:ignore
 pub type Queue = lanebreak_completion::Queue<Event>;
@@ -37,7 +42,10 @@ pub struct lb_endpoint {
     pub endpoint: Endpoint,
     pub queue: Arc<Queue>,
     pub runtime: Runtime,
-    pub grpc: Option<Serving>,
+    pub grpc: Option<grpc::Serving>,
+    pub streams: Option<streams::Serving>,
+    /// It is set before anything is closed.
+    pub is_closed: Arc<AtomicBool>,
     address: CString,
     methods: Vec<Arc<str>>,
     gives_jobs: bool,
@@ -58,21 +66,34 @@ impl lb_endpoint {
     }
 
     fn open(address: &str, settings: Settings) -> Result<Self> {
-        let Settings { mut builder, methods, fails_fast, gives_jobs, serves_grpc } = settings;
+        let Settings {
+            mut builder,
+            methods,
+            stream_methods,
+            max_streams,
+            fails_fast,
+            gives_jobs,
+            serves_grpc,
+        } = settings;
         let queue = Queue::new().map_err(setup)?;
         for (position, method) in (0..).zip(&methods) {
             let queue = Arc::downgrade(&queue);
             let enqueue = move |job| _ = queue.upgrade().map(|queue| queue.post(position, Event::Call(job)));
             builder = builder.handle(method.as_str(), Handler::queued(enqueue));
         }
-        let (runtime, grpc) =
-            (Runtime::default(), serves_grpc.then(|| Serving::new(&queue, builder.memory_limit())));
+        let runtime = Runtime::default();
+        let spawner = || runtime.handle().map(|runtime| move |future| tasks::spawn(&runtime, future));
+        let grpc = serves_grpc.then(|| grpc::Serving::new(&queue, builder.memory_limit()));
         if let Some(grpc) = &grpc {
-            builder =
-                builder.handle(lanebreak_grpc::unary::METHOD, grpc.server.handler_on(runtime.handle()?));
+            builder = builder.handle(lanebreak_grpc::unary::METHOD, grpc.server.handler_with(spawner()?));
+        }
+        let streams =
+            (!stream_methods.is_empty()).then(|| streams::Serving::new(&queue, &stream_methods, max_streams));
+        for (streams, method) in streams.iter().cycle().zip(&stream_methods) {
+            builder = builder.handle(method.as_str(), streams.server.handler_with(spawner()?));
         }
         let endpoint = builder.on_thread_start(|_| block_signals()).bind(address).map_err(setup)?;
-        if !methods.is_empty() {
+        if !methods.is_empty() || grpc.is_some() || streams.is_some() {
             Reader::of_requests(&endpoint).and_then(|reader| queue.read_with(reader)).map_err(setup)?;
         }
         let address = CString::new(endpoint.address().to_string()).map_err(setup)?;
@@ -82,6 +103,8 @@ impl lb_endpoint {
             queue,
             runtime,
             grpc,
+            streams,
+            is_closed: Arc::default(),
             address,
             methods: methods.into_iter().map(Arc::from).collect(),
             gives_jobs,
@@ -107,10 +130,42 @@ impl lb_endpoint {
         })
     }
 
+    fn drain(&self, limit: Option<Duration>, token: u64) -> Result<()> {
+        let grpc = self.grpc.as_ref().map(|it| it.server.clone());
+        let streams = self.streams.as_ref().map(|it| it.server.clone());
+        let mut cutting = JoinSet::new();
+        if let Some(limit) = limit {
+            let (grpc, streams) = (grpc.clone(), streams.clone());
+            let cut = async move {
+                let of_grpc = join_all(grpc.iter().map(|it| it.drain_within(limit)));
+                join(of_grpc, join_all(streams.iter().map(|it| it.drain_within(limit)))).await;
+            };
+            cutting.spawn_on(cut, &self.runtime.handle()?);
+        }
+        let endpoint = self.endpoint.clone();
+        let draining = async move {
+            // Streams need the endpoint to go on taking calls.
+            let emptied = join(
+                join_all(grpc.iter().map(|it| it.drain())),
+                join_all(streams.iter().map(|it| it.drain())),
+            );
+            tokio::select! {
+                biased;
+                _ = emptied => {}
+                Some(_) = cutting.join_next() => {}
+            }
+            endpoint.drain().await;
+            Event::Done
+        };
+        self.queue.submit(token, Operation::new(Loans::default(), draining));
+        Ok(())
+    }
+
     fn close(&self) {
-        // This comes first, so that the servers of our gRPC calls can still be told.
-        self.runtime.close();
+        self.is_closed.store(true, Release);
+        self.streams.iter().for_each(streams::Serving::refuse_all);
         self.endpoint.close();
+        self.runtime.close();
         self.queue.close();
     }
 }
@@ -259,23 +314,20 @@ pub extern "C" fn lb_cancel(endpoint: Option<&lb_endpoint>, token: u64) -> Optio
     guard(|| lb_endpoint::checked(endpoint).map(|this| this.queue.cancel(token)))
 }
 
-/// Answers new requests "not executed" from now on, and completes when those that had begun have been answered.
+/// Answers new requests and streams "not executed" from now on, and completes when those that had begun have ended.
 #[unsafe(no_mangle)]
 pub extern "C" fn lb_drain(endpoint: Option<&lb_endpoint>, token: u64) -> Option<Box<lb_error>> {
-    guard(|| {
-        let this = lb_endpoint::checked(endpoint)?;
-        let (endpoint, grpc) = (this.endpoint.clone(), this.grpc.as_ref().map(|it| it.server.clone()));
-        let draining = async move {
-            // Its calls need the endpoint to go on taking requests.
-            if let Some(grpc) = grpc {
-                grpc.drain().await;
-            }
-            endpoint.drain().await;
-            Event::Done
-        };
-        this.queue.submit(token, Operation::new(Loans::default(), draining));
-        Ok(())
-    })
+    guard(|| lb_endpoint::checked(endpoint)?.drain(None, token))
+}
+
+/// Like lb_drain, but the streams and gRPC calls that are left after `timeout_us` are cut short. Their outcome is unknown.
+#[unsafe(no_mangle)]
+pub extern "C" fn lb_drain_within(
+    endpoint: Option<&lb_endpoint>,
+    timeout_us: u64,
+    token: u64,
+) -> Option<Box<lb_error>> {
+    guard(|| lb_endpoint::checked(endpoint)?.drain(Some(Duration::from_micros(timeout_us)), token))
 }
 
 /// Ends every call of ours, stops serving and frees the ports. What was submitted still completes. To be kind to callers, drain first.

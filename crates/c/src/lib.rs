@@ -11,9 +11,17 @@ mod endpoint;
 mod error;
 mod grpc;
 mod requests;
+mod runtime;
 mod service;
 mod settings;
+mod streams;
+mod tasks;
 mod threads;
+
+/// No code that could leave the library's state half changed panics.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}
 
 #[cfg(test)]
 #[path = "lib_tests.rs"]

@@ -17,6 +17,8 @@ pub struct lb_setting {
 pub struct Settings {
     pub builder: Builder,
     pub methods: Vec<String>,
+    pub stream_methods: Vec<String>,
+    pub max_streams: Option<u32>,
     pub fails_fast: bool,
     pub gives_jobs: bool,
     pub serves_grpc: bool,
@@ -34,18 +36,22 @@ impl Settings {
         }
         let (mut builder, mut methods) = (lanebreak::Endpoint::builder(), Vec::new());
         let (mut fails_fast, mut gives_jobs, mut serves_grpc) = (false, false, false);
+        let (mut stream_methods, mut max_streams) = (Vec::new(), None);
         for &(name, value) in pairs {
             let given = Given { name, value };
             match name {
                 "serve" if methods.iter().any(|method| method == value) => {}
                 "serve" => methods.push(value.to_owned()),
+                "serve_stream" if stream_methods.iter().any(|method| method == value) => {}
+                "serve_stream" => stream_methods.push(value.to_owned()),
+                "max_streams" => max_streams = Some(given.parse("a number of streams")?),
                 "fail_fast" => fails_fast = given.flag()?,
                 "jobs" => gives_jobs = given.flag()?,
                 "grpc" => serves_grpc = given.flag()?,
                 _ => builder = given.apply(builder)?,
             }
         }
-        Ok(Self { builder, methods, fails_fast, gives_jobs, serves_grpc })
+        Ok(Self { builder, methods, stream_methods, max_streams, fails_fast, gives_jobs, serves_grpc })
     }
 }
 

@@ -1,5 +1,6 @@
 //! Makes a unary call.
 
+use std::sync::atomic::Ordering::Acquire;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
@@ -14,7 +15,8 @@ use super::lines;
 use crate::arguments::{array, required, text};
 use crate::calls::{Results, Target, lb_call, lb_result};
 use crate::endpoint::{Event, lb_endpoint};
-use crate::error::{Result, guard, invalid, lb_error};
+use crate::error::{self, Result, guard, invalid, lb_error};
+use crate::runtime::Runtime;
 
 /// For gRPC libraries: like lb_submit, for one unary call to an endpoint that has the setting "grpc". It may take any time, and
 /// has no deadline if `timeout_us` is 0.
@@ -37,18 +39,20 @@ pub unsafe extern "C" fn lb_grpc_submit(
             (lb_endpoint::checked(endpoint)?, required(call, "call")?, array(result, 1, "result")?);
         // SAFETY: the caller's pointers are null or valid.
         let (target, call) = unsafe { (call.target()?, copy(call, deadline)?) };
+        let is_closed = this.is_closed.clone();
+        if is_closed.load(Acquire) {
+            return Err(error::closed());
+        }
         let (endpoint, method) = (this.endpoint.clone(), call.method.clone());
-        let answer = make(call, endpoint, target);
-        // Dropping the set cancels the call.
-        let mut task = JoinSet::new();
-        task.spawn_on(answer.map(join), &this.runtime.handle()?);
+        let answer = make(call, endpoint, target, &this.runtime)?;
+        this.read_replies();
         // SAFETY: the caller lends the result until the operation completes, by when its work has been dropped.
         let mut result = unsafe { Results::new(result) };
         let work = async move {
             let closed = || lb_error::of_call(&CallError::new(None, Failure::Unknown(Doubt::Closed)), method);
-            result.push(match task.join_next().await {
-                Some(Ok(response)) => lb_result::of(response, None),
-                _ => lb_result::empty(Some(closed())),
+            result.push(match answer.await.filter(|_| !is_closed.load(Acquire)) {
+                Some(answer) => lb_result::of(join(answer), None),
+                None => lb_result::empty(Some(closed())),
             });
             Event::Done
         };
@@ -77,19 +81,29 @@ unsafe fn copy(call: &lb_call, deadline: Option<Instant>) -> Result<Call> {
     })
 }
 
-fn make(call: Call, endpoint: Endpoint, target: Target) -> BoxFuture<'static, Answer> {
-    match target {
+/// The future gives nothing if the runtime has closed. Only a hedge needs that, for its timers.
+fn make(
+    call: Call,
+    endpoint: Endpoint,
+    target: Target,
+    runtime: &Runtime,
+) -> Result<BoxFuture<'static, Option<Answer>>> {
+    let hedge = match target {
         Target::Named(peer, backup) => match (peer.to_owned(), backup.map(str::to_owned)) {
             (peer, Some(backup)) => {
                 async move { unary::hedge(&call, &endpoint, &peer, &backup).await }.boxed()
             }
-            (peer, None) => async move { call.make(&endpoint, &peer).await }.boxed(),
+            (peer, None) => return Ok(async move { Some(call.make(&endpoint, &peer).await) }.boxed()),
         },
-        Target::Member(choice) => async move { call.make(&endpoint, &choice).await }.boxed(),
+        Target::Member(choice) => return Ok(async move { Some(call.make(&endpoint, &choice).await) }.boxed()),
         Target::Members(service) => {
             async move { unary::hedge_among(&call, &endpoint, &service).await }.boxed()
         }
-    }
+    };
+    // Dropping the set cancels the call.
+    let mut task = JoinSet::new();
+    task.spawn_on(hedge, &runtime.handle()?);
+    Ok(async move { task.join_next().await?.ok() }.boxed())
 }
 
 fn join(Answer { headers, message, trailers }: Answer) -> Bytes {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ffi::{CString, c_char, c_int};
 use std::ptr;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::task::Context;
 use std::time::Instant;
 
@@ -16,6 +16,7 @@ use crate::arguments::{lb_bytes, required, text};
 use crate::endpoint::{Event, Owner, Queue, lb_endpoint};
 use crate::error::{Result, guard, invalid, lb_error};
 use crate::requests::Watch;
+use crate::{lock, tasks};
 
 /// With the setting "grpc", lb_poll gives this token once for each request that lb_grpc_take has.
 pub const LB_GRPC_TOKEN: u64 = 0xffff_ffff_ffff_ffff;
@@ -54,7 +55,7 @@ impl Serving {
         let (queue, waiting) = (Arc::downgrade(queue), Arc::<Mutex<VecDeque<_>>>::default());
         let arrived = waiting.clone();
         let server = unary::serve(memory_bytes, move |request| {
-            arrived.lock().unwrap_or_else(PoisonError::into_inner).push_back(request);
+            lock(&arrived).push_back(request);
             queue.upgrade().inspect(|queue| queue.post(LB_GRPC_TOKEN, Event::Done));
         });
         Self { server, waiting }
@@ -63,7 +64,7 @@ impl Serving {
 
 impl Taken {
     fn next(endpoint: &lb_endpoint, token: u64) -> Option<Box<Self>> {
-        let next = endpoint.grpc.as_ref()?.waiting.lock().unwrap_or_else(PoisonError::into_inner).pop_front();
+        let next = lock(&endpoint.grpc.as_ref()?.waiting).pop_front();
         let Request { method, headers, message, peer, deadline, mut responder, .. } = next?.unless_late()?;
         let time_left_us =
             deadline.map(|at| at.saturating_duration_since(Instant::now()).as_micros() as u64 + 1);
@@ -106,7 +107,7 @@ pub unsafe extern "C" fn lb_grpc_send_headers(
     guard(|| {
         // SAFETY: the caller's pointers are null or valid.
         let (responder, headers) = unsafe { (responder(request)?, headers.slice("headers")?) };
-        lines::parse(headers).map(|headers| responder.send_headers(headers))
+        lines::parse(headers).map(|headers| tasks::settle(|| responder.send_headers(headers)))
     })
 }
 
@@ -128,7 +129,8 @@ pub unsafe extern "C" fn lb_grpc_respond(
                 trailers.slice("trailers")?,
             )
         };
-        responder.respond(lines::parse(headers)?, Bytes::copy_from_slice(message), lines::parse(trailers)?);
+        let (headers, trailers) = (lines::parse(headers)?, lines::parse(trailers)?);
+        tasks::settle(|| responder.respond(headers, Bytes::copy_from_slice(message), trailers));
         Ok(())
     })
 }
@@ -143,7 +145,9 @@ pub unsafe extern "C" fn lb_grpc_refuse(
     guard(|| {
         // SAFETY: the caller's pointers are null or valid.
         let (responder, message) = unsafe { (responder(request)?, text(message, "message")?) };
-        (code > 0).then(|| responder.refuse(code, message)).ok_or_else(|| invalid("the code is no error's"))
+        (code > 0)
+            .then(|| tasks::settle(|| responder.refuse(code, message)))
+            .ok_or_else(|| invalid("the code is no error's"))
     })
 }
 

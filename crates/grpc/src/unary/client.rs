@@ -13,13 +13,6 @@ use super::legs::Leg;
 use super::{METHOD, PREFIX_BYTES};
 use crate::{Channel, timeout, wire};
 
-/// A new call waits while more tasks than this wait for the runtime. They take it some tens of milliseconds.
-const MAX_READY_TASKS: usize = 1_024;
-
-/// Where an endpoint's new calls wait, in order.
-#[derive(Default)]
-struct Line(tokio::sync::Mutex<()>);
-
 /// Whom a call is for.
 pub type Peer = dyn ToPeer + Send + Sync;
 
@@ -56,15 +49,13 @@ pub struct Answer {
 }
 
 impl Call {
-    /// Makes the call, on Tokio. Dropping the future cancels it.
+    /// Makes the call, on any executor. Dropping the future cancels it.
     pub async fn make(&self, endpoint: &Endpoint, peer: &Peer) -> Answer {
         self.make_as(None, endpoint, peer).await
     }
 
     /// With a `leg`, it is a part of a hedged call.
     pub(super) async fn make_as(&self, leg: Option<Leg>, endpoint: &Endpoint, peer: &Peer) -> Answer {
-        let _ =
-            tokio::time::timeout(self.time_left().unwrap_or(Duration::MAX), runtime_keeps_up(endpoint)).await;
         let (channel, mut answer) =
             (Channel::new(endpoint, peer).with_method(METHOD).patient(), Answer::default());
         if let Err(status) = self.fill(leg, channel, &mut answer).await {
@@ -97,15 +88,6 @@ impl Call {
             }
         }
         Ok(())
-    }
-}
-
-/// The calls that have begun need the same runtime for their heartbeats. New calls that queued there would end them.
-async fn runtime_keeps_up(endpoint: &Endpoint) {
-    let (line, runtime) = (endpoint.extension::<Line>(), tokio::runtime::Handle::current().metrics());
-    let _first_in_line = line.0.lock().await;
-    while runtime.global_queue_depth() > MAX_READY_TASKS {
-        tokio::time::sleep(Duration::from_millis(1)).await;
     }
 }
 

@@ -37,12 +37,15 @@ const MAX_UNANSWERED_INTERVALS: u8 = 4;
 /// nearly always found in the first.
 const PROBES_PER_INTERVAL: usize = 64;
 
+/// With the wait for a turn and the time that a probe may take, this is still under two seconds.
+const ALARM_AFTER: Duration = Duration::from_millis(100);
+
 /// The turns of one server's connections.
 #[derive(Debug)]
 pub struct Turns {
     /// A connection holds a permit for the interval after its probe.
     permits: Semaphore,
-    /// A connection was silent for all of its turn.
+    /// A connection has been slow to answer in its turn.
     alarm: Notify,
 }
 
@@ -162,41 +165,38 @@ async fn drive(
     tap: Arc<Tap>,
     turns: Arc<Turns>,
 ) {
-    let (mut unanswered, mut interval) = (0, pin!(sleep(PROBE_INTERVAL)));
-    let (mut turn, mut is_alarmed) = (None, false);
+    let (mut unanswered, mut turn) = (0, None);
     while unanswered < MAX_UNANSWERED_INTERVALS {
-        // An interval lasts while there is more to read, which may have the answer.
-        let interval_ends =
-            poll_fn(|context| if tap.take_yield() { Poll::Pending } else { interval.as_mut().poll(context) });
+        let interval = async {
+            let mut ends = pin!(sleep(PROBE_INTERVAL));
+            let turn = turn.take();
+            if turn.is_some() {
+                sleep(ALARM_AFTER).await;
+                if !tap.has_settings_ack.load(Relaxed) {
+                    turns.alarm.notify_waiters();
+                }
+            }
+            // An interval lasts while there is more to read, which may have the answer.
+            poll_fn(|context| if tap.take_yield() { Poll::Pending } else { ends.as_mut().poll(context) })
+                .await
+        };
         tokio::select! {
             biased;
             _ = &mut driver => return,
-            () = interval_ends => {}
+            () = interval => {}
         }
-        let had_turn = turn.take().is_some();
-        if !tap.has_settings_ack.load(Relaxed) {
-            // After an alarm, the silence of the connection that raised it counts too.
-            unanswered += 1 + u8::from(std::mem::take(&mut is_alarmed));
-            if had_turn {
-                turns.alarm.notify_waiters();
-            }
-        } else if !probing.is_idle.load(Relaxed) {
-            probing.unanswered_intervals.store(0, Relaxed);
-            unanswered = 0;
+        unanswered = if tap.has_settings_ack.load(Relaxed) { 0 } else { unanswered + 1 };
+        probing.unanswered_intervals.store(unanswered, Relaxed);
+        if unanswered == 0 && !probing.is_idle.load(Relaxed) {
             turn = tokio::select! {
                 biased;
                 _ = &mut driver => return,
                 permit = turns.permits.acquire() => permit.ok(),
                 () = turns.alarm.notified() => None,
             };
-            is_alarmed = turn.is_none();
             let is_sent = driver.set_initial_window_size(STREAM_WINDOW_BYTES).is_ok();
             tap.has_settings_ack.store(!is_sent, Relaxed);
-        } else {
-            unanswered = 0;
         }
-        probing.unanswered_intervals.store(unanswered, Relaxed);
-        interval.set(sleep(PROBE_INTERVAL));
     }
     probing.giving_up.notify_waiters();
     let _ = driver.await;

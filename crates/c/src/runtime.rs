@@ -1,11 +1,13 @@
-//! The thread that moves an endpoint's gRPC calls, from the first until the endpoint closes.
+//! The thread for what no caller's thread does: timers of hedges and drains, and the ends of streams that are cut short. It lasts
+//! from its first use until the endpoint closes.
 
 use std::mem;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::Mutex;
 
 use tokio::runtime::{Builder, Handle};
 
 use crate::error::{self, Result, setup};
+use crate::lock;
 use crate::threads::open_aside;
 
 #[derive(Default)]
@@ -21,11 +23,11 @@ enum State {
 
 impl Runtime {
     pub fn handle(&self) -> Result<Handle> {
-        let mut state = self.state();
+        let mut state = lock(&self.0);
         if let State::Unstarted = *state {
             *state = State::Running(open_aside(|| {
                 let mut builder = Builder::new_multi_thread();
-                builder.worker_threads(1).thread_name("lb-grpc").enable_all().build().map_err(setup)
+                builder.worker_threads(1).thread_name("lb-tasks").enable_time().build().map_err(setup)
             })?);
         }
         if let State::Running(runtime) = &*state {
@@ -37,10 +39,6 @@ impl Runtime {
 
     /// Drops every task.
     pub fn close(&self) {
-        let _dropped_without_the_lock = mem::replace(&mut *self.state(), State::Closed);
-    }
-
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        let _dropped_without_the_lock = mem::replace(&mut *lock(&self.0), State::Closed);
     }
 }

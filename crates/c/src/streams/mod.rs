@@ -1,0 +1,7 @@
+//! Streams, calling and serving. `lanebreak-stream` owns their rules. Both ends have the same handle, an [`ends::lb_stream`].
+
+mod ends;
+mod opening;
+mod serving;
+
+pub use self::serving::Serving;
