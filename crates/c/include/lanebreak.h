@@ -28,6 +28,12 @@
 // With the setting "grpc", lb_poll gives this token once for each request that lb_grpc_take has.
 #define LB_GRPC_TOKEN 18446744073709551615ull
 
+// In place of a token: block until there is progress.
+#define LB_BLOCK 0
+
+// With the setting "serve_stream", lb_poll gives this token once for each stream that lb_stream_accept has.
+#define LB_STREAM_TOKEN 18446744073709551614ull
+
 // Why something failed. The numbers never change.
 typedef enum {
   // An argument or a setting is unusable.
@@ -94,6 +100,16 @@ typedef enum {
   LB_OUTCOME_UNKNOWN,
 } lb_outcome;
 
+// How far lb_stream_receive or lb_stream_send has come.
+typedef enum {
+  // An item has been received, or sent.
+  LB_PROGRESS_ITEM = 1,
+  // Nothing has happened. lb_poll gives the token when it is worth trying again, unless a later try has replaced the token.
+  LB_PROGRESS_WAITING,
+  // No more items come, or can be sent.
+  LB_PROGRESS_ENDED,
+} lb_progress;
+
 // One UDP address that both calls and serves.
 typedef struct lb_endpoint lb_endpoint;
 
@@ -105,6 +121,9 @@ typedef struct lb_memory lb_memory;
 
 // A set of servers that are called as one.
 typedef struct lb_service lb_service;
+
+// One end of a stream. It lasts until lb_stream_free. One thread may receive while another sends.
+typedef struct lb_stream lb_stream;
 
 // What went wrong. None of its text is NULL.
 typedef struct {
@@ -208,6 +227,27 @@ typedef struct {
   uint64_t time_left_us;
 } lb_grpc_request;
 
+// How a stream is opened. Zero gives each default.
+typedef struct {
+  // The stream ends after this long. By default it lasts for as long as both ends live.
+  uint64_t timeout_us;
+  // It outlasts a pause of either end, or an outage, of this length. The default and the least is 0.9 s. A death is noticed that
+  // much later.
+  uint64_t silence_us;
+  // The requests come by lb_stream_send, until lb_stream_finish. By default the call's request is the only one.
+  bool sends_later;
+} lb_stream_options;
+
+// What a client has said as it opened a stream. It lasts until lb_stream_free.
+typedef struct {
+  const char *method;
+  lb_bytes metadata;
+  // The name that this endpoint's keys give to the client's key, or "".
+  const char *role;
+  // For how long after lb_stream_accept the stream may last, or 0 if it has no timeout.
+  uint64_t time_left_us;
+} lb_opening;
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
@@ -273,8 +313,13 @@ lb_error *lb_together(void (*work)(void*),
 lb_error *lb_cancel(const lb_endpoint *endpoint,
                     uint64_t token);
 
-// Answers new requests "not executed" from now on, and completes when those that had begun have been answered.
+// Answers new requests and streams "not executed" from now on, and completes when those that had begun have ended.
 lb_error *lb_drain(const lb_endpoint *endpoint, uint64_t token);
+
+// Like lb_drain, but the streams and gRPC calls that are left after `timeout_us` are cut short. Their outcome is unknown.
+lb_error *lb_drain_within(const lb_endpoint *endpoint,
+                          uint64_t timeout_us,
+                          uint64_t token);
 
 // Ends every call of ours, stops serving and frees the ports. What was submitted still completes. To be kind to callers, drain first.
 void lb_close(const lb_endpoint *endpoint);
@@ -363,6 +408,47 @@ lb_error *lb_service_report_draining(const lb_service *service,
 
 // Frees a service. Calls that are under way go on. NULL is ignored.
 void lb_service_free(lb_service *service);
+
+// Takes the next item, which lasts until the next try or lb_stream_free. LB_PROGRESS_ENDED says that the other end has finished
+// well. An error comes after all the items before it, and then comes again. It says whether the handler ran.
+lb_error *lb_stream_receive(const lb_stream *stream,
+                            lb_bytes *item,
+                            uint64_t token,
+                            lb_progress *progress);
+
+// Sends a copy of `item`, once the reader is less than a few megabytes behind. After LB_PROGRESS_ENDED, a client's
+// lb_stream_receive says how the stream ended.
+lb_error *lb_stream_send(const lb_stream *stream, lb_bytes item, uint64_t token, lb_progress *progress);
+
+// Says that this end sends no more. At a server it also ends the stream, as a success.
+lb_error *lb_stream_finish(const lb_stream *stream);
+
+// Ends a stream that is served, with an error as for lb_fail. Its client gets that after the items that were sent.
+lb_error *lb_stream_fail(const lb_stream *stream, uint16_t code, const char *message);
+
+// Cuts the stream short unless it has ended, and tells the other end. Whoever waits for it here is woken, and lb_stream_receive
+// fails with LB_KIND_CANCELLED from now on.
+lb_error *lb_stream_cancel(const lb_stream *stream);
+
+// The address of the other end, which lasts until lb_stream_free. For a service, that is the member that took the stream. A client
+// has NULL until lb_stream_receive has found its stream open. NULL for NULL.
+const char *lb_stream_peer(const lb_stream *stream);
+
+// Cancels the stream unless it has ended, and frees it. No other thread may be using it. NULL is ignored.
+void lb_stream_free(lb_stream *stream);
+
+// Opens a stream, and returns at once. Whether a server has taken it shows in lb_stream_receive. The call is copied, and may have
+// neither `into` nor a backup. `options` may be NULL.
+lb_error *lb_stream_open(const lb_endpoint *endpoint,
+                         const lb_call *call,
+                         const lb_stream_options *options,
+                         lb_stream **stream);
+
+// Gives the next stream that is served, which counts as executed from now on, and fills `opening`. NULL if there is none, or its
+// client has given up. lb_poll gives `token` if the stream is cut short before it is finished or failed, and otherwise never.
+lb_stream *lb_stream_accept(const lb_endpoint *endpoint,
+                            uint64_t token,
+                            lb_opening *opening);
 
 #ifdef __cplusplus
 }  // extern "C"
