@@ -1,15 +1,23 @@
 // The host in C: see README.md.
 #include <lanebreak.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <time.h>
 
-enum { MAX_BYTES = 17 << 20, MAX_TIMES = 100000 };
+enum { MAX_BYTES = 17 << 20, MAX_TIMES = 100000, MAX_STREAMS = 1000 };
+
+typedef struct {
+    lb_stream *stream;
+    lb_opening opening;
+    sem_t cut_short;
+} served;
 
 static unsigned char pattern[MAX_BYTES], request[MAX_BYTES], room[MAX_BYTES];
 static long took[MAX_TIMES];
+static served streams[MAX_STREAMS];
 
 static void check(const lb_error *error) {
     if (error) {
@@ -32,6 +40,38 @@ static void answer(lb_request *incoming) {
     }
 }
 
+static void *send_items(void *argument) {
+    served *it = argument;
+    lb_bytes text;
+    lb_progress progress;
+    uint32_t wanted[2];
+    check(lb_stream_receive(it->stream, &text, LB_BLOCK, &progress));
+    memcpy(wanted, text.data, sizeof wanted);
+    for (uint32_t i = 0; i < wanted[1]; i++) {
+        check(lb_stream_send(it->stream, (lb_bytes){pattern + i, wanted[0]}, LB_BLOCK, &progress));
+    }
+    if (strcmp(it->opening.method, "items-hang") == 0) {
+        puts("started");
+        sem_wait(&it->cut_short);
+        puts("ended");
+    }
+    bool fails = strcmp(it->opening.method, "items-fail") == 0;
+    check(fails ? lb_stream_fail(it->stream, 7, "on purpose") : lb_stream_finish(it->stream));
+    lb_stream_free(it->stream);
+    return NULL;
+}
+
+// A stream's token is its place in `streams`, which is never used again.
+static void accept_stream(const lb_endpoint *endpoint) {
+    static size_t count;
+    if (++count == MAX_STREAMS) abort();
+    served *it = &streams[count];
+    sem_init(&it->cut_short, 0, 0);
+    it->stream = lb_stream_accept(endpoint, count, &it->opening);
+    pthread_t thread;
+    if (it->stream && pthread_create(&thread, NULL, send_items, it) == 0) pthread_detach(thread);
+}
+
 static void *serve(void *endpoint) {
     lb_completion completions[64];
     size_t count;
@@ -40,6 +80,10 @@ static void *serve(void *endpoint) {
         for (size_t i = 0; i < count; i++) {
             if (completions[i].request) {
                 answer(completions[i].request);
+            } else if (completions[i].token == LB_STREAM_TOKEN) {
+                accept_stream(endpoint);
+            } else if (completions[i].token && completions[i].token < MAX_STREAMS) {
+                sem_post(&streams[completions[i].token].cut_short);
             } else if (completions[i].token) {
                 check(lb_fail((lb_request *)completions[i].token, 0, "cancelled"));
             }
@@ -59,6 +103,28 @@ static int ascending(const void *a, const void *b) {
     return (*(const long *)a > *(const long *)b) - (*(const long *)a < *(const long *)b);
 }
 
+static void describe(const lb_error *error) {
+    printf("%d %d %d %s\n", error->outcome, error->kind, error->status_code, error->status_message);
+}
+
+static void read_items(const lb_endpoint *endpoint, lb_call call, uint32_t bytes, uint32_t count, size_t silence_ms) {
+    uint32_t wanted[] = {bytes, count};
+    call.request = (lb_bytes){wanted, sizeof wanted};
+    lb_stream *stream;
+    check(lb_stream_open(endpoint, &call, &(lb_stream_options){.silence_us = 1000 * silence_ms}, &stream));
+    lb_bytes item;
+    lb_progress progress;
+    lb_error *error;
+    for (uint32_t i = 0; !(error = lb_stream_receive(stream, &item, LB_BLOCK, &progress));) {
+        if (progress == LB_PROGRESS_ENDED) break;
+        if (item.length != bytes || i >= count || memcmp(item.data, pattern + i, bytes) != 0) puts("wrong");
+        if (++i == count) puts("all came");
+    }
+    error ? describe(error) : (void)puts("ok");
+    lb_error_free(error);
+    lb_stream_free(stream);
+}
+
 // Returns whether the response was right. If not, it has said why.
 static bool call_once(const lb_endpoint *endpoint, const lb_call *call, lb_bytes wanted, long *took_ns) {
     lb_result result;
@@ -69,7 +135,7 @@ static bool call_once(const lb_endpoint *endpoint, const lb_call *call, lb_bytes
     bool is_right =
         !error && result.response.length == wanted.length && !memcmp(result.response.data, wanted.data, wanted.length);
     if (error) {
-        printf("%d %d %d %s\n", error->outcome, error->kind, error->status_code, error->status_message);
+        describe(error);
     } else if (!is_right) {
         puts("wrong");
     }
@@ -84,6 +150,10 @@ static void obey(const lb_endpoint *endpoint, char *line) {
     if (request_bytes > MAX_BYTES || response_bytes > MAX_BYTES || times > MAX_TIMES) abort();
     memcpy(request, &response_bytes, sizeof response_bytes);
     lb_call call = {.peer = peer, .method = method, .request = {request, request_bytes}};
+    if (strcmp(verb, "stream") == 0) {
+        read_items(endpoint, call, request_bytes, response_bytes, times);
+        return;
+    }
     if (strcmp(verb, "into") == 0) call.into = (lb_buffer){room, response_bytes};
     lb_bytes wanted = strcmp(method, "echo") == 0 ? call.request : (lb_bytes){pattern, response_bytes};
     for (size_t i = 0; i < times; i++) {
@@ -96,8 +166,8 @@ static void obey(const lb_endpoint *endpoint, char *line) {
 int main(int argc, char **argv) {
     setlinebuf(stdout);
     for (int i = 0; i < MAX_BYTES; i++) request[i] = pattern[i] = i % 251;
-    lb_setting settings[32] = {{"serve", "echo"}, {"serve", "get"}, {"serve", "fail"}, {"serve", "hang"}};
-    size_t count = 4;
+    lb_setting settings[32] = {{"serve", "echo"}, {"serve", "get"}, {"serve", "fail"}, {"serve", "hang"}, {"serve_stream", "items"}, {"serve_stream", "items-fail"}, {"serve_stream", "items-hang"}};
+    size_t count = 7;
     for (char *rules = getenv("HOST_ALLOW"); rules && count < 32;) settings[count++] = (lb_setting){"allow", strsep(&rules, " ")};
     lb_endpoint *endpoint;
     check(lb_open(argv[argc - 1], settings, count, &endpoint));

@@ -4,8 +4,10 @@ import asyncio
 import os
 import re
 import statistics
+import struct
 import sys
 import time
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import lanebreak
@@ -25,6 +27,43 @@ async def hang(_: lanebreak.Request) -> None:
     await asyncio.Future()
 
 
+def items(ending: str) -> lanebreak.AsyncHandler:
+    async def handler(request: lanebreak.Request) -> AsyncIterator[memoryview]:
+        length, count = struct.unpack("<II", request.body)
+        for nth in range(count):
+            yield PATTERN[nth : nth + length]
+        if ending == "-fail":
+            fail(request)
+        elif ending == "-hang":
+            try:
+                await hang(request)
+            finally:
+                print("ended", flush=True)
+
+    return handler
+
+
+def describe(error: errors.CallError) -> str:
+    outcome = 1 if isinstance(error, errors.NotExecuted) else 2 if isinstance(error, errors.Executed) else 3
+    status = f"{error.code} {error.message}" if isinstance(error, errors.HandlerFailed) else "0"
+    return f"{outcome} {KINDS[type(error).__name__.upper()]} {status}"
+
+
+async def stream(endpoint: lanebreak.AsyncEndpoint, line: str) -> str:
+    _, peer, method, *numbers = line.split()
+    (length, count, silence_ms), nth = map(int, numbers), 0
+    request, silence = struct.pack("<II", length, count), silence_ms / 1e3 or None
+    try:
+        async for item in endpoint.stream(peer, method, request, silence=silence):
+            if nth >= count or bytes(item) != bytes(PATTERN[nth : nth + length]):
+                return "wrong"
+            if (nth := nth + 1) == count:
+                print("all came", flush=True)
+    except errors.CallError as error:
+        return describe(error)
+    return "ok"
+
+
 async def call(endpoint: lanebreak.AsyncEndpoint, line: str) -> str:
     verb, peer, method, *numbers = line.split()
     request_bytes, response_bytes, times = map(int, numbers)
@@ -38,11 +77,7 @@ async def call(endpoint: lanebreak.AsyncEndpoint, line: str) -> str:
             else:
                 response = await endpoint.call(peer, method, request)
         except errors.CallError as error:
-            outcome = (
-                1 if isinstance(error, errors.NotExecuted) else 2 if isinstance(error, errors.Executed) else 3
-            )
-            status = f"{error.code} {error.message}" if isinstance(error, errors.HandlerFailed) else "0"
-            return f"{outcome} {KINDS[type(error).__name__.upper()]} {status}"
+            return describe(error)
         took.append(time.monotonic_ns() - began)
         if bytes(response) != (request if method == "echo" else bytes(PATTERN[:response_bytes])):
             return "wrong"
@@ -55,6 +90,7 @@ async def main() -> None:
         "get": lambda request: PATTERN[: int.from_bytes(request.body[:4], "little")],
         "fail": fail,
         "hang": hang,
+        **{f"items{ending}": items(ending) for ending in ["", "-fail", "-hang"]},
     }
     allow: dict[str, list[str]] = {}
     for role, method in (rule.split("=") for rule in os.environ.get("HOST_ALLOW", "").split()):
@@ -62,7 +98,7 @@ async def main() -> None:
     async with lanebreak.AsyncEndpoint(sys.argv[1], handlers, allow=allow or {"*": ["*"]}) as endpoint:
         print("ready", flush=True)
         while line := await asyncio.to_thread(sys.stdin.readline):
-            print(await call(endpoint, line), flush=True)
+            print(await (stream if line.startswith("stream") else call)(endpoint, line), flush=True)
 
 
 asyncio.run(main())

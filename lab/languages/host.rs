@@ -7,8 +7,9 @@ use std::{env, fs, io, thread};
 
 use anyhow::{Context, Result, bail};
 use http_body_util::BodyExt;
-use lanebreak::{Bytes, CallError, Endpoint, Handler, Status};
+use lanebreak::{Bytes, CallError, Endpoint, Handler, HandlerError, Status};
 use lanebreak_completion::Kind;
+use lanebreak_stream::{Client, Exchange};
 use tokio::runtime::Runtime;
 use tonic::body::Body;
 
@@ -27,6 +28,7 @@ fn main() -> Result<()> {
     let rules = env::var("HOST_ALLOW").unwrap_or_default();
     let rules = rules.split(' ').filter_map(|rule| rule.split_once('='));
     let grpc = lanebreak_grpc::Server::new(tower::service_fn(serve_grpc));
+    let items = lanebreak_stream::Server::new(send_items);
     let endpoint = rules
         .fold(Endpoint::builder(), |builder, (role, method)| builder.allow(role, [method]))
         .handle(lanebreak_grpc::METHOD, grpc.handler())
@@ -34,6 +36,9 @@ fn main() -> Result<()> {
         .handle("get", get)
         .handle("fail", Handler::tokio(|_| async { Err(Status::new(7, "on purpose").into()) }))
         .handle("hang", hang)
+        .handle("items", items.handler())
+        .handle("items-fail", items.handler())
+        .handle("items-hang", items.handler())
         .bind(env::args().nth(1).context("give HOST:PORT")?)?;
     println!("ready");
     for line in io::stdin().lines() {
@@ -45,6 +50,41 @@ fn main() -> Result<()> {
         println!("{}", answer?);
     }
     Ok(())
+}
+
+async fn send_items(mut stream: Exchange) -> Result<(), HandlerError> {
+    struct Hanging;
+    impl Drop for Hanging {
+        fn drop(&mut self) {
+            println!("ended");
+        }
+    }
+    let request = stream.requests.recv().await?.ok_or("no request came")?;
+    let [length, count] = [0, 4].map(|at| u32::from_le_bytes([0, 1, 2, 3].map(|nth| request[at + nth])) as usize);
+    for nth in 0..count {
+        stream.responses.send(PATTERN.slice(nth..nth + length)).await?;
+    }
+    if stream.method == "items-hang".into() {
+        let _hanging = Hanging;
+        println!("started");
+        std::future::pending::<()>().await;
+    }
+    if stream.method == "items-fail".into() { Err(Status::new(7, "on purpose").into()) } else { Ok(()) }
+}
+
+async fn read_items(client: Client, length: usize, count: usize) -> Result<&'static str, CallError> {
+    let request = [length, count].map(|it| (it as u32).to_le_bytes()).concat();
+    let (mut items, mut nth) = (client.stream(request).await?, 0);
+    while let Some(item) = items.recv().await? {
+        if nth >= count || item != PATTERN[nth..nth + length] {
+            return Ok("wrong");
+        }
+        nth += 1;
+        if nth == count {
+            println!("all came");
+        }
+    }
+    Ok("ok")
 }
 
 async fn serve_grpc(request: http::Request<Body>) -> Result<http::Response<Body>> {
@@ -68,6 +108,11 @@ async fn call(endpoint: Endpoint, line: String) -> Result<String> {
         bail!("cannot read {line:?}")
     };
     let response_bytes = response_bytes.parse()?;
+    if verb == "stream" {
+        let client = Client::new(&endpoint, peer, method).with_silence(Duration::from_millis(times.parse()?));
+        let end = read_items(client, request_bytes.parse()?, response_bytes).await;
+        return Ok(end.map_or_else(|error| describe(&error), String::from));
+    }
     let request = request(request_bytes.parse()?, response_bytes);
     let wanted = if method == "echo" { &request } else { &PATTERN[..response_bytes] };
     let (mut room, mut took) = (vec![0; response_bytes], Vec::new());

@@ -29,9 +29,10 @@ def test_a_guide_works_as_written(guide: str, tmp_path: Path) -> None:
     assert said and printed.endswith(said)
 
 
-def test_the_program_in_the_guide_for_go_is_its_example() -> None:
-    program = re.findall(r"```go\n(.*?)```", (ROOT / "docs/go.md").read_text(), re.DOTALL)[0]
-    assert program in (ROOT / "go/example/main.go").read_text()
+def test_the_programs_in_the_guide_for_go_are_its_examples() -> None:
+    programs = re.findall(r"```go\n(.*?)```", (ROOT / "docs/go.md").read_text(), re.DOTALL)
+    for program, example in zip(programs, ["main.go", "streams/main.go"], strict=True):
+        assert program in (ROOT / "go/example" / example).read_text()
 
 
 def test_the_library_asks_for_a_feature_that_it_needs_to_link_alone() -> None:

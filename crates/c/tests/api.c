@@ -441,6 +441,165 @@ static void a_stack_of_64_kb_is_enough(void) {
     pthread_join(thread, NULL);
 }
 
+static lb_stream *opened, *accepted;
+static lb_opening opening;
+
+static void serve_streams(void) {
+    lb_free(server);
+    OK(lb_open("127.0.0.1:0", &(lb_setting){"serve_stream", "work"}, 1, &server));
+    call.peer = lb_address(server);
+}
+
+// The server's token for a cancellation is 9.
+static void open_and_accept(lb_stream_options options) {
+    OK(lb_stream_open(client, &call, &options, &opened));
+    completes(server, LB_STREAM_TOKEN);
+    accepted = lb_stream_accept(server, 9, &opening);
+    assert(accepted);
+}
+
+static lb_progress sends(lb_stream *stream, lb_bytes item, uint64_t token) {
+    lb_progress progress;
+    OK(lb_stream_send(stream, item, token, &progress));
+    return progress;
+}
+
+// NULL stands for the end.
+static void receives(lb_stream *stream, const char *text) {
+    lb_bytes item;
+    lb_progress progress;
+    OK(lb_stream_receive(stream, &item, LB_BLOCK, &progress));
+    assert(text ? progress == LB_PROGRESS_ITEM && is(item, text) : progress == LB_PROGRESS_ENDED);
+}
+
+static lb_error *next_error(lb_stream *stream) {
+    return lb_stream_receive(stream, &(lb_bytes){0}, LB_BLOCK, &(lb_progress){LB_PROGRESS_ITEM});
+}
+
+static void free_streams(void) {
+    lb_stream_free(opened);
+    lb_stream_free(accepted);
+}
+
+static void a_stream_carries_items_both_ways_and_then_its_handlers_error(void) {
+    serve_streams();
+    call.metadata = (lb_bytes){"trace", 5};
+    open_and_accept((lb_stream_options){.sends_later = true, .timeout_us = 60000000});
+    assert(!strcmp(opening.method, "work") && !strcmp(opening.role, "tester") && is(opening.metadata, "trace"));
+    assert(opening.time_left_us > 30000000 && !strcmp(lb_stream_peer(accepted), lb_address(client)));
+    assert(!lb_stream_accept(server, 9, &(lb_opening){0}));
+
+    lb_bytes item;
+    lb_progress progress;
+    OK(lb_stream_receive(accepted, &item, 5, &progress));
+    assert(progress == LB_PROGRESS_WAITING && sends(opened, (lb_bytes){"ping", 4}, LB_BLOCK) == LB_PROGRESS_ITEM);
+    completes(server, 5);
+    receives(accepted, "ping");
+    OK(lb_stream_finish(opened));
+    receives(accepted, NULL);
+    assert(sends(opened, item, LB_BLOCK) == LB_PROGRESS_ENDED);
+
+    sends(accepted, (lb_bytes){"pong", 4}, LB_BLOCK);
+    sends(accepted, (lb_bytes){0}, LB_BLOCK);
+    OK(lb_stream_fail(accepted, 7, "on purpose"));
+    receives(opened, "pong");
+    receives(opened, "");
+    lb_error *error = next_error(opened);
+    assert(error->outcome == LB_OUTCOME_EXECUTED && error->status_code == 7);
+    FAILS(error, LB_KIND_HANDLER_FAILED);
+    FAILS(next_error(opened), LB_KIND_HANDLER_FAILED);
+    assert(!strcmp(lb_stream_peer(opened), lb_address(server)));
+    free_streams();
+}
+
+static void a_writer_waits_for_its_reader_and_is_told_when_there_is_room(void) {
+    serve_streams();
+    open_and_accept((lb_stream_options){0});
+    lb_bytes item = {map('x'), LONG};
+    int sent = 0;
+    while (sends(accepted, item, 5) == LB_PROGRESS_ITEM) assert(++sent < 3);
+    munmap((void *)item.data, LONG);
+    lb_progress progress;
+    OK(lb_stream_receive(opened, &item, LB_BLOCK, &progress));
+    completes(server, 5);
+    // The item outlasts a cancellation.
+    OK(lb_stream_cancel(opened));
+    assert(item.length == LONG && ((const char *)item.data)[LONG - 1] == 'x');
+    completes(server, 9);
+    assert(sends(accepted, (lb_bytes){0}, LB_BLOCK) == LB_PROGRESS_ENDED);
+    free_streams();
+}
+
+static void *expect_cancellation(void *stream) {
+    FAILS(next_error(stream), LB_KIND_CANCELLED);
+    return NULL;
+}
+
+static void a_stream_that_either_end_lets_go_never_looks_whole(void) {
+    serve_streams();
+    open_and_accept((lb_stream_options){.sends_later = true});
+    pthread_t reader;
+    pthread_create(&reader, NULL, expect_cancellation, opened);
+    usleep(100000);
+    OK(lb_stream_cancel(opened));
+    pthread_join(reader, NULL);
+    FAILS(next_error(accepted), LB_KIND_INTERRUPTED);
+    completes(server, 9);
+    free_streams();
+
+    open_and_accept((lb_stream_options){0});
+    lb_stream_free(accepted);
+    FAILS(next_error(opened), LB_KIND_HANDLER_FAILED);
+    lb_stream_free(opened);
+}
+
+static void a_drain_with_a_timeout_cuts_the_streams_that_are_left(void) {
+    serve_streams();
+    open_and_accept((lb_stream_options){0});
+    OK(lb_drain_within(server, 100000, 1));
+    lb_error *error = next_error(opened);
+    assert(error->outcome == LB_OUTCOME_UNKNOWN);
+    lb_error_free(error);
+    assert(next(server).token + next(server).token == 9 + 1);
+    free_streams();
+}
+
+static void a_stream_outlasts_its_endpoint_and_one_that_was_not_accepted_was_not_executed(void) {
+    serve_streams();
+    open_and_accept((lb_stream_options){.sends_later = true});
+    lb_stream *waiting;
+    OK(lb_stream_open(client, &call, &(lb_stream_options){.timeout_us = LB_MAX_TIMEOUT_US}, &waiting));
+    completes(server, LB_STREAM_TOKEN);
+    lb_free(server);
+    server = NULL;
+    FAILS(next_error(waiting), LB_KIND_DRAINING);
+    FAILS(next_error(accepted), LB_KIND_INTERRUPTED);
+    OK(lb_stream_finish(accepted));
+    lb_error *error = next_error(opened);
+    assert(error->outcome == LB_OUTCOME_UNKNOWN);
+    lb_error_free(error);
+    lb_stream_free(waiting);
+    free_streams();
+}
+
+static void a_stream_refuses_what_it_cannot_use(void) {
+    lb_progress progress;
+    lb_bytes item = {"x", 1};
+    INVALID(lb_stream_open(client, NULL, NULL, &opened));
+    INVALID(lb_stream_open(client, &(lb_call){.peer = call.peer, .method = "a", .backup = call.peer}, NULL, &opened));
+    call.request = item;
+    INVALID(lb_stream_open(client, &call, &(lb_stream_options){.sends_later = true}, &opened));
+    OK(lb_stream_open(client, &call, &(lb_stream_options){UINT64_MAX, UINT64_MAX, false}, &opened));
+    FAILS(next_error(opened), LB_KIND_UNKNOWN_METHOD);
+    INVALID(lb_stream_send(opened, (lb_bytes){"x", (256 << 20) + 1}, LB_BLOCK, &progress));
+    INVALID(lb_stream_send(NULL, item, LB_BLOCK, &progress));
+    INVALID(lb_stream_receive(opened, NULL, LB_BLOCK, &progress));
+    INVALID(lb_stream_fail(opened, 0, "only servers may"));
+    assert(!lb_stream_peer(opened) && !lb_stream_accept(client, 1, &opening));
+    lb_stream_free(opened);
+    lb_stream_free(NULL);
+}
+
 static void serve_grpc(void) {
     lb_free(server);
     OK(lb_open("127.0.0.1:0", &(lb_setting){"grpc", "true"}, 1, &server));
@@ -603,6 +762,12 @@ int main(void) {
         a_signal_ends_a_poll,
         one_signal_ends_a_poll_that_spins_or_reads,
         a_stack_of_64_kb_is_enough,
+        a_stream_carries_items_both_ways_and_then_its_handlers_error,
+        a_writer_waits_for_its_reader_and_is_told_when_there_is_room,
+        a_stream_that_either_end_lets_go_never_looks_whole,
+        a_drain_with_a_timeout_cuts_the_streams_that_are_left,
+        a_stream_outlasts_its_endpoint_and_one_that_was_not_accepted_was_not_executed,
+        a_stream_refuses_what_it_cannot_use,
         a_grpc_call_carries_headers_and_messages_and_its_cancellation,
         freeing_an_endpoint_ends_its_grpc_calls_and_spares_their_requests,
         a_close_amid_short_and_long_calls_returns_every_buffer,

@@ -63,8 +63,12 @@ func policy() map[string][]string {
 	return allow
 }
 
+// endpoint is that of the package lanebreak.
+var endpoint *lanebreak.Endpoint
+
 func native(address string) transport {
-	endpoint := must(lanebreak.Open(address, lanebreak.Config{Allow: policy(), Handlers: map[string]lanebreak.Handler{
+	streams := map[string]lanebreak.StreamHandler{"items": sendItems, "items-fail": sendItems, "items-hang": sendItems}
+	endpoint = must(lanebreak.Open(address, lanebreak.Config{Allow: policy(), Streams: streams, Handlers: map[string]lanebreak.Handler{
 		"echo": func(_ context.Context, request *lanebreak.Request) ([]byte, error) { return request.Body, nil },
 		"get": func(_ context.Context, request *lanebreak.Request) ([]byte, error) {
 			request.Lend(nil)
@@ -104,6 +108,8 @@ func main() {
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		if words := strings.Fields(lines.Text()); words[0] == "play" {
 			fmt.Println(play(step, string(must(os.ReadFile(words[1]))), kind == "go-into"))
+		} else if words[0] == "stream" {
+			fmt.Println(readItems(words))
 		} else if words[0] == "rounds" {
 			fmt.Println(waitsForARound())
 		} else {
@@ -116,6 +122,12 @@ func newCall(peer, method, requestBytes, responseBytes string) call {
 	request, length := bytes.Clone(pattern[:must(strconv.Atoi(requestBytes))]), must(strconv.Atoi(responseBytes))
 	binary.LittleEndian.PutUint32(request, uint32(length))
 	return call{lanebreak.Call{Peer: lanebreak.At(peer), Method: method, Request: request}, peer, length}
+}
+
+func describe(err *lanebreak.Error) string {
+	outcomes := []error{lanebreak.ErrNotExecuted, lanebreak.ErrExecuted, lanebreak.ErrOutcomeUnknown}
+	outcome := slices.IndexFunc(outcomes, func(outcome error) bool { return errors.Is(err, outcome) })
+	return fmt.Sprintf("%d %d %d %s", outcome+1, int(err.Kind), err.Status.Code, err.Status.Message)
 }
 
 func repeat(step transport, words []string) string {
@@ -133,9 +145,7 @@ func repeat(step transport, words []string) string {
 		result := step(calls)[0]
 		took[i] = time.Since(began)
 		if err, ok := errors.AsType[*lanebreak.Error](result.Err); ok {
-			outcomes := []error{lanebreak.ErrNotExecuted, lanebreak.ErrExecuted, lanebreak.ErrOutcomeUnknown}
-			outcome := slices.IndexFunc(outcomes, func(outcome error) bool { return errors.Is(err, outcome) })
-			return fmt.Sprintf("%d %d %d %s", outcome+1, int(err.Kind), err.Status.Code, err.Status.Message)
+			return describe(err)
 		}
 		if refusal, ok := status.FromError(result.Err); ok && result.Err != nil {
 			return refusal.Code().String()

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"lanebreak"
+)
+
+func sendItems(ctx context.Context, stream *lanebreak.ServedStream) error {
+	request := must(stream.Receive())
+	length, count := binary.LittleEndian.Uint32(request), binary.LittleEndian.Uint32(request[4:])
+	for nth := range count {
+		if err := stream.Send(pattern[nth : nth+length]); err != nil {
+			return err
+		}
+	}
+	switch stream.Method {
+	case "items-fail":
+		return &lanebreak.Status{Code: 7, Message: "on purpose"}
+	case "items-hang":
+		fmt.Println("started")
+		<-ctx.Done()
+		fmt.Println("ended")
+	}
+	return nil
+}
+
+func readItems(words []string) string {
+	length, count, nth := must(strconv.Atoi(words[3])), must(strconv.Atoi(words[4])), 0
+	request := must(binary.Append(nil, binary.LittleEndian, []uint32{uint32(length), uint32(count)}))
+	silence := lanebreak.WithSilence(must(time.ParseDuration(words[5] + "ms")))
+	for item, err := range endpoint.Stream(context.Background(), lanebreak.At(words[1]), words[2], request, silence) {
+		if err, ok := errors.AsType[*lanebreak.Error](err); ok {
+			return describe(err)
+		}
+		if nth >= count || !bytes.Equal(item, pattern[nth:nth+length]) {
+			return "wrong"
+		}
+		if nth++; nth == count {
+			fmt.Println("all came")
+		}
+	}
+	return "ok"
+}
