@@ -27,7 +27,7 @@ impl Runtime {
         if let State::Unstarted = *state {
             *state = State::Running(open_aside(|| {
                 let mut builder = Builder::new_multi_thread();
-                builder.worker_threads(1).thread_name("lb-tasks").enable_time().build().map_err(setup)
+                builder.worker_threads(1).thread_name("lb-tasks").enable_all().build().map_err(setup)
             })?);
         }
         if let State::Running(runtime) = &*state {
