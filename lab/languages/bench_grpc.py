@@ -56,7 +56,16 @@ def measure(library: str, transport: str, port: int, milliseconds: int) -> list[
             start(serving, *PROGRAMS[library], transport, "serve", address)
             if (library, transport) == ("grpcio", "lanebreak"):
                 proxy: list[str | Path] = [ROOT / "target/release/lanebreak", "proxy"]
-                start(serving, *proxy, "out", "--listen", outlet, "--upstream", address, "--server-checks-uploads")
+                start(
+                    serving,
+                    *proxy,
+                    "out",
+                    "--listen",
+                    outlet,
+                    "--upstream",
+                    address,
+                    "--server-checks-uploads",
+                )
                 start(calling, *proxy, "in", "--listen", address := inlet, "--peer", outlet)
             addresses.append(address)
         start(calling, *PROGRAMS[library], transport, "drive", *addresses)

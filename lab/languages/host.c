@@ -166,7 +166,13 @@ static void obey(const lb_endpoint *endpoint, char *line) {
 int main(int argc, char **argv) {
     setlinebuf(stdout);
     for (int i = 0; i < MAX_BYTES; i++) request[i] = pattern[i] = i % 251;
-    lb_setting settings[32] = {{"serve", "echo"}, {"serve", "get"}, {"serve", "fail"}, {"serve", "hang"}, {"serve_stream", "items"}, {"serve_stream", "items-fail"}, {"serve_stream", "items-hang"}};
+    lb_setting settings[32] = {{"serve", "echo"},
+                               {"serve", "get"},
+                               {"serve", "fail"},
+                               {"serve", "hang"},
+                               {"serve_stream", "items"},
+                               {"serve_stream", "items-fail"},
+                               {"serve_stream", "items-hang"}};
     size_t count = 7;
     for (char *rules = getenv("HOST_ALLOW"); rules && count < 32;) settings[count++] = (lb_setting){"allow", strsep(&rules, " ")};
     lb_endpoint *endpoint;

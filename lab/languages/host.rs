@@ -60,7 +60,8 @@ async fn send_items(mut stream: Exchange) -> Result<(), HandlerError> {
         }
     }
     let request = stream.requests.recv().await?.ok_or("no request came")?;
-    let [length, count] = [0, 4].map(|at| u32::from_le_bytes([0, 1, 2, 3].map(|nth| request[at + nth])) as usize);
+    let [length, count] =
+        [0, 4].map(|at| u32::from_le_bytes([0, 1, 2, 3].map(|nth| request[at + nth])) as usize);
     for nth in 0..count {
         stream.responses.send(PATTERN.slice(nth..nth + length)).await?;
     }

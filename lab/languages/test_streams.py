@@ -8,7 +8,16 @@ from contextlib import ExitStack
 
 import pytest
 from hosts import Host
-from test_each_other import HANDLER_FAILED, LANGUAGES, SERVER, SESSION_LOST, TIMED_OUT, UNKNOWN_METHOD, all_hear, tell
+from test_each_other import (
+    HANDLER_FAILED,
+    LANGUAGES,
+    SERVER,
+    SESSION_LOST,
+    TIMED_OUT,
+    UNKNOWN_METHOD,
+    all_hear,
+    tell,
+)
 
 
 @pytest.fixture

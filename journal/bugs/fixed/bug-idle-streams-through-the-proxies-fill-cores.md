@@ -2,10 +2,6 @@
 
 Found as: an independent review, bindings-17
 
-Kind: Calls that fail though their load fits
-
-Users see: Each idle call through the proxies costs about three probes and one to three Lanebreak calls a second. With the client, both proxies and the server on two cores, over 1,000 of 12,000 such calls failed, and on a busy machine nearly all.
-
 ## How it showed
 
 A grpc-go client opened 12,000 streams that then idled. 2,573 and 1,887 failed, in two runs (P81). 6,000 filled both cores, and none failed. With no proxies the server took no processor time.
@@ -34,12 +30,24 @@ So the probes are all of the server's cost, and about a quarter of `proxy out`'s
 The guess that pulls and probes are the whole cost was wrong. With both cut, the proxies still took most of a core. About 30% of `proxy in`'s time was on the pings' thread, mostly in locks: it scans all streams every 6 ms.
 Not tried: a longer `REST_FOR_A_STREAM`, and one held call for all of a client's idle streams.
 
+## Fix
+
+All streams between two endpoints now share their calls, which ends the pulls and the pings' scans.
+
+A server's connections take turns to be probed, 64 in an interval, first come first served. One that waits has no timer. If a probe in its turn is unanswered for 100 ms, every connection is probed at once, so a frozen server still loses all of its calls within two seconds.
+
+**A wrong guess:** that the alarm could wait for the end of the interval, if the other connections were then given one interval less. A connection that got its turn just before the alarm kept its call for 2.1 s.
+
+## Cost
+
+This is the sample that was undone before, with the same weakness, now chosen as the lesser harm. Up to 64 open calls, nothing changes. With more, a frozen process that shares its port with live ones is found only when one of its connections has a turn.
+If it has a sixteenth of them, that is the first interval 98 times in 100. If it has one of 12,000, that takes up to 66 s. A process that dies is noticed at once, since its kernel resets its connections.
+
+Nothing tells which process holds a connection, short of reading other users' descriptors, so the sample cannot be chosen better.
+
 ## Test
 
-An expected failure in `crates/python/tests/test_proxies.py`, which counts only the probes:
-
     scripts/test-python -k idle_calls
+    cargo test -p lanebreak-grpc --lib take_turns
 
-The longer pulls have their own:
-
-    cargo test -p lanebreak-stream --lib -- many_idle an_idle_stream
+The first was an expected failure with 20 calls, and now has 1,000, with the same limit for each. Twenty calls are still all probed.
