@@ -7,6 +7,7 @@ mod bulk;
 mod call_rate;
 mod cores;
 mod crowd;
+pub mod dead_hosts;
 mod draws;
 pub mod mesh;
 mod peer;

@@ -54,6 +54,9 @@ enum Command {
     Bench(bench::Arguments),
     /// Have many processes call each other, over Lanebreak and over TCP, and say what a call costs
     Mesh(mesh::Arguments),
+    /// Make steps among 19,200 peers while some of their hosts die, and say what that costs
+    #[command(after_help = "It needs iproute2, and root or `unshare -Ur`.")]
+    DeadHosts(lanebreak_bench::dead_hosts::Options),
     /// Run Lanebreak and its rivals, or two builds, in turn, and write the tables and charts
     Figures(figures::Arguments),
     #[command(name = lanebreak_runner::Child::SUBCOMMAND, hide = true)]
@@ -80,6 +83,9 @@ impl Command {
             Self::Check(arguments) => arguments.run(),
             Self::Bench(arguments) => arguments.run(),
             Self::Mesh(arguments) => arguments.run(),
+            Self::DeadHosts(options) => {
+                options.run(&mut |line| println!("{line}")).map(|()| ExitCode::SUCCESS)
+            }
             Self::Figures(arguments) => arguments.run(),
             Self::Child(arguments) => arguments.run(),
             Self::Operate(command) => return command.run(),
