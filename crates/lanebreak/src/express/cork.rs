@@ -5,8 +5,6 @@
 //! what is for one peer leaves in one send, and the further a runtime falls behind, the less a call costs it. A runtime with an
 //! idle worker corks only if it is far behind, and a corked command never waits for a timer.
 //!
-//! Tasks that one pass has woken together also cork, whatever the load, since each of the others is about to make a step too.
-//!
 //! Streams have no steps, and each has tasks of its own. So their calls and answers are also corked just after any send.
 
 use std::cell::Cell;

@@ -37,45 +37,36 @@ impl Ending {
     }
 
     pub fn end(self, result: Result<Bytes, Failure>) {
-        self.end_or_retry(result);
-    }
-
-    /// Returns whether that has woken the waiter of its step, or of its lone call.
-    fn end_or_retry(self, result: Result<Bytes, Failure>) -> bool {
         if let Err(Failure::NotExecuted(refusal)) = &result
             && let Some(attempt) = self.slot.take_attempt()
         {
             self.slot.departure.requeue();
-            attempt.on_refusal(refusal.clone(), self);
-            return false;
+            return attempt.on_refusal(refusal.clone(), self);
         }
         if self.slot.timeline.is_by_backup() {
             self.slot.take_attempt().inspect(|attempt| attempt.on_backups_answer());
         }
-        self.slot.fill(result)
+        self.slot.fill(result);
     }
 
     /// Ends each of `ended`, and empties it. Responses to one step's plain calls that come in a row take its lock once.
-    /// Returns how many waiters it has woken.
-    pub fn end_all(ended: &mut Vec<(Self, Result<Bytes, Failure>)>) -> usize {
-        let (mut rest, mut woken) = (&mut ended[..], 0);
+    pub fn end_all(ended: &mut Vec<(Self, Result<Bytes, Failure>)>) {
+        let mut rest = &mut ended[..];
         while let Some((first, _)) = rest.first() {
             let group = &first.slot.group;
             let in_a_row =
                 rest.iter().take_while(|(ending, _)| Arc::ptr_eq(&ending.slot.group, group)).count();
             let run = rest.split_off_mut(..in_a_row).expect("they were counted");
-            woken += usize::from(Self::end_plain_calls(run));
+            Self::end_plain_calls(run);
         }
         for (ending, result) in ended.drain(..) {
             if !ending.slot.has_ended() {
-                woken += usize::from(ending.end_or_retry(result));
+                ending.end(result);
             }
         }
-        woken
     }
 
-    /// Returns whether that has woken a waiter.
-    fn end_plain_calls(run: &mut [(Self, Result<Bytes, Failure>)]) -> bool {
+    fn end_plain_calls(run: &mut [(Self, Result<Bytes, Failure>)]) {
         let (mut locked, mut waiter) = (None, None);
         for (Self { slot }, result) in run {
             let Slot { group, index } = &*slot;
@@ -88,7 +79,7 @@ impl Ending {
             }
         }
         drop(locked);
-        waiter.is_some_and(super::Waiter::wake)
+        waiter.into_iter().for_each(super::Waiter::wake);
     }
 }
 

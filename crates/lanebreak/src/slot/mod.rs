@@ -191,8 +191,8 @@ impl Slot {
         self.group.record().entries[..self.index].iter_mut().map(take).collect()
     }
 
-    fn fill(&self, result: Result<Bytes, Failure>) -> bool {
-        self.group.fill(self.index, result)
+    fn fill(&self, result: Result<Bytes, Failure>) {
+        self.group.fill(self.index, result);
     }
 
     fn with_waiter<R>(&self, act: impl FnOnce(&mut Waiter) -> R) -> R {
@@ -234,11 +234,10 @@ impl Group {
         self.record.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Returns whether that has woken the waiter of the last slot.
-    fn fill(&self, index: usize, result: Result<Bytes, Failure>) -> bool {
+    fn fill(&self, index: usize, result: Result<Bytes, Failure>) {
         let mut record = self.record();
         if self.cells[index].has_ended() {
-            return false;
+            return;
         }
         let Entry { peer, extras, .. } = &mut record.entries[index];
         let error = |failure| Box::new(CallError::new(*peer, failure).with_send_error());
@@ -246,8 +245,7 @@ impl Group {
         let (waiter, unwanted) = extras.as_mut().map(|extras| extras.on_end(&mut result)).unzip();
         let last_waiter = self.settle(&mut record, index, result);
         drop((record, unwanted));
-        waiter.map(Waiter::wake);
-        last_waiter.is_some_and(Waiter::wake)
+        waiter.into_iter().chain(last_waiter).for_each(Waiter::wake);
     }
 
     /// Ends a call that has not ended. If that ends the last slot, it returns who waits for that.
@@ -320,16 +318,13 @@ impl Entry {
 }
 
 impl Waiter {
-    /// Returns whether it had a waker.
-    fn wake(self) -> bool {
-        let Some(waker) = self.waker else { return false };
+    fn wake(self) {
+        let Some(waker) = self.waker else { return };
         #[cfg(feature = "tokio")]
         if let Some((_place, relay)) = self.relay {
-            relay.wake(waker);
-            return true;
+            return relay.wake(waker);
         }
         callbacks::wake(waker.into_inner());
-        true
     }
 }
 

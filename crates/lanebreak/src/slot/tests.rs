@@ -52,7 +52,7 @@ fn a_steps_latch_is_filled_with_the_last_of_its_calls_and_expires_those_that_are
 fn a_response_that_nobody_waits_for_does_not_last_as_long_as_its_step() {
     let (latch, response) = (Slot::latch(Time(0), [None; 3].into_iter()), Bytes::from(vec![0; 100]));
     latch.of_call(0).abandon();
-    (0..2).for_each(|call| _ = latch.of_call(call).fill(Ok(response.clone())));
+    (0..2).for_each(|call| latch.of_call(call).fill(Ok(response.clone())));
     latch.of_call(1).abandon();
     assert!(response.is_unique());
 }
