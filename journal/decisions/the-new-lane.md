@@ -10,7 +10,7 @@ So the lane is being written again, beside the old one, around the *bundle*. [Wi
 | `crates/proto/src/wire/bundle.rs` | The frames |
 | `crates/proto/src/express/bundles/` | The state machines, with no I/O and no clock. `tests/` runs them on a virtual network |
 | `crates/proto/src/express/switch.rs` | `Express`, which forwards to either lane. It goes with the old one |
-| `crates/lanebreak/src/express/` | [The driver](the-driver-of-bundles.md), which both lanes share |
+| `crates/lanebreak/src/lanes/express/` | [The driver](the-driver-of-bundles.md), which both lanes share |
 
 It shares the old lane's channel, cipher, replay window, duplicate table, watermarks, retry timer, retry budget and check of addresses. None was copied.
 

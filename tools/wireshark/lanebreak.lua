@@ -21,7 +21,7 @@ field("previous", 8, "uint64", "Previous session", base.HEX)
 field("session", 8, "uint64", "Session", base.HEX)
 field("incarnation", 8, "bytes", "Server's incarnation")
 field("channel", 8, "uint64", "Channel", base.HEX)
-field("tenure_ms", 4, "uint32", "Server's time at this address (ms)")
+field("address_age_ms", 4, "uint32", "Server's time at this address (ms)")
 field("watermark", 8, "uint64", "Previous channel's watermark, and in bit 63 whether this session's are kept", base.HEX)
 field("packet_bytes", 2, "uint16", "Largest packet at first")
 field("short_bytes", 2, "uint16", "Longest message without a grant")
@@ -70,7 +70,7 @@ local TEST = "channel test test_bytes way"
 local BULK = "priority tag grant chunk held_us salt"
 local kinds = {
     [0x01] = { "Hello", "version nonce key sent_at previous " .. PARAMETERS .. " server_ip server_port features express_port bulk_port terms caller previous_check previous_channel", ANY, "version key" },
-    [0x02] = { "Welcome", "version nonce sent_at session incarnation clock " .. PARAMETERS .. " tenure_ms features " .. SIGHTING .. " terms watermark", ANY, "session" },
+    [0x02] = { "Welcome", "version nonce sent_at session incarnation clock " .. PARAMETERS .. " address_age_ms features " .. SIGHTING .. " terms watermark", ANY, "session" },
     [0x03] = { "Reject", "version nonce", nil, "version" },
     [0x04] = { "Reset", "channel filler", nil, "channel" },
     [0x05] = { "From caller", "channel number missed token terms salt", ANY, "channel number" },

@@ -4,15 +4,15 @@
 //! them is a short copy of the partition's.
 #![allow(dead_code, reason = "the library's files are included whole")]
 
-#[path = "../src/express/combiner.rs"]
+#[path = "../src/lanes/express/combiner.rs"]
 mod combiner;
-#[path = "../src/departure.rs"]
+#[path = "../src/base/departure.rs"]
 mod departure;
-#[path = "../src/express/lease.rs"]
+#[path = "../src/lanes/express/lease.rs"]
 mod lease;
 #[path = "common/loom_sync.rs"]
 mod sync;
-#[path = "../src/express/timer.rs"]
+#[path = "../src/lanes/express/timer.rs"]
 mod timer;
 
 use std::sync::Arc;
@@ -161,12 +161,12 @@ fn the_check_catches_a_holder_that_ignores_a_request() {
 }
 
 #[test]
-fn the_background_thread_is_left_watching_or_with_its_alarm_set_whoever_reads_calls_or_summons() {
+fn the_background_thread_is_left_watching_or_with_its_alarm_set_whoever_reads_calls_or_asks() {
     fn read(partition: &Partition) {
         partition.advance(Time(0) + LEASE, Input::Read(10 * LEASE));
     }
     check(3, 0, &[read, Partition::take_over, |it| it.advance(Time(0) + LEASE, Input::Shorten(LEASE))]);
-    check(3, 0, &[read, Partition::take_over, |it| it.advance(Time(0) + LEASE, Input::Summoned)]);
+    check(3, 0, &[read, Partition::take_over, |it| it.advance(Time(0) + LEASE, Input::Requested)]);
     check(3, 0, &[read, Partition::take_over, |it| it.advance(Time(0) + LEASE, Input::LoneRead)]);
 }
 

@@ -47,7 +47,7 @@ pub enum Input {
     /// A thread has left new work or an earlier timer, so a lease may last only this much longer.
     Shorten(Duration),
     /// A waiter that cannot read relies on the background thread.
-    Summoned,
+    Requested,
     /// The background thread has checked, and the application has no reader that sleeps on the socket.
     FoundNoReader,
     /// It has found a reader, and no work.
@@ -62,7 +62,7 @@ impl Reading {
     pub fn next(self, now: Time, input: Input) -> Self {
         use {Input::*, Reading::*};
         match (self, input) {
-            (_, Summoned) => Background,
+            (_, Requested) => Background,
             (_, LoneRead) => Idle,
             (Leased(until), Read(lease)) if (until - now).abs_diff(lease) < lease / 4 => self,
             (_, Read(lease)) => Leased(now + lease),

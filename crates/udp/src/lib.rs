@@ -5,6 +5,7 @@
 //! calls work a packet at a time. Sending and receiving neither block nor allocate.
 #![allow(unsafe_code)]
 
+mod address_ages;
 mod ancillary;
 mod byte_lock;
 mod datagrams;
@@ -26,10 +27,10 @@ mod send;
 mod send_errors;
 mod socket;
 mod sys;
-mod tenures;
 mod unshared;
 mod wait;
 
+pub use address_ages::AddressAges;
 pub use byte_lock::try_lock_byte;
 pub use datagrams::Datagrams;
 pub use ecn::Ecn;
@@ -49,7 +50,6 @@ pub use scheduling::{never_preempt, restore_time_slice, shorten_time_slice, tigh
 pub use send::{Envelope, MAX_BATCH_BYTES};
 pub use send_errors::SendError;
 pub use socket::{Inert, Options, Socket, receive_buffer_limit};
-pub use tenures::Tenures;
 pub use unshared::{Unshared, outside_fork};
 #[cfg(feature = "tokio")]
 pub use wait::watch_with_tokio;

@@ -16,7 +16,7 @@ Whoever leaves mail at a closed partition throws it away itself, which ends the 
 
 ## Test
 
-`crates/lanebreak/src/express/deadlines_tests.rs`: `a_call_on_a_closed_endpoint_ends_while_its_stats_are_read` and `calls_end_while_a_close_waits_for_a_thread_that_has_stopped_in_a_turn`.
+`crates/lanebreak/src/lanes/express/deadlines_tests.rs`: `a_call_on_a_closed_endpoint_ends_while_its_stats_are_read` and `calls_end_while_a_close_waits_for_a_thread_that_has_stopped_in_a_turn`.
 
     cargo test -p lanebreak --lib deadlines::
 

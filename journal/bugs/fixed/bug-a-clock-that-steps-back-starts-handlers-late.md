@@ -16,7 +16,7 @@ Each socket remembers how the two clocks stood when it was last empty. After a s
 
 ## Test
 
-`crates/lanebreak/src/express/port_tests.rs`: `a_step_back_of_the_wall_clock_shortens_no_wait`.
+`crates/lanebreak/src/lanes/express/port_tests.rs`: `a_step_back_of_the_wall_clock_shortens_no_wait`.
 
     cargo test -p lanebreak --lib a_step_back
 

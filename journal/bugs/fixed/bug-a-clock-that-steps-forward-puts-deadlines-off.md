@@ -17,7 +17,7 @@ A packet that may have been stamped before a step forward is dropped, and what i
 
 ## Test
 
-`crates/lanebreak/src/express/port_tests.rs`: `a_step_forward_of_the_wall_clock_lengthens_no_wait`.
+`crates/lanebreak/src/lanes/express/port_tests.rs`: `a_step_forward_of_the_wall_clock_lengthens_no_wait`.
 
     cargo test -p lanebreak --lib a_step_forward
 

@@ -21,7 +21,7 @@ Having only a closed Python endpoint drop its native one was tried before. Each 
 
 `close_frees_the_descriptors_though_the_endpoint_is_kept` in `crates/lanebreak/tests/api/lifecycle.rs`, and `test_a_closed_endpoint_keeps_no_descriptors` and `test_a_closed_server_keeps_no_descriptors_once_its_threads_have_left` in `crates/python/tests/test_process.py`.
 `threads_that_call_during_a_close_touch_nothing_that_takes_its_descriptors_numbers` looks for what the fix could have broken, but its race is too narrow:
-with `close` changed to free each descriptor at once, whoever holds it, it passed 40 runs of 40. `a_use_that_outlasts_the_close_reaches_its_own_descriptor_and_then_closes_it` in `crates/lanebreak/src/closable_tests.rs` fails then.
+with `close` changed to free each descriptor at once, whoever holds it, it passed 40 runs of 40. `a_use_that_outlasts_the_close_reaches_its_own_descriptor_and_then_closes_it` in `crates/lanebreak/src/base/closable_tests.rs` fails then.
 
 The two tests of closed caches, which waited 5 and 10 s for threads to end, now demand that no descriptor is left when `close` returns.
 Beside busy loops, Python's then still counted one in 14 runs of 386: dropping an endpoint woke the thread that follows its key file, which read the file once more. It no longer does, and there was none in 780.

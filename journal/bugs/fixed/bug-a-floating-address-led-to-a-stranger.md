@@ -14,7 +14,7 @@ An address passed to a standby that was running already. When no lookup can tell
 
 ## Fix
 
-- A server follows the kernel's news of its host's addresses (`crates/udp/src/tenures.rs`). It reads them at each hello, so that needs no thread, and a pause cannot make it miss any.
+- A server follows the kernel's news of its host's addresses (`crates/udp/src/address_ages.rs`). It reads them at each hello, so that needs no thread, and a pause cannot make it miss any.
 - A caller believes no tenure that overlaps another server's last answer at that address. That covers a standby which has the address all along, while a route moves.
 - A clock stands in for a tenure only beside a watermark, which shows that the server has the last one's host.
 

@@ -24,7 +24,7 @@ The hook is never touched. A runtime is tried only if the process has an epoll s
 
 ## Test
 
-`crates/lanebreak/src/io_driver_tests.rs`.
+`crates/lanebreak/src/base/io_driver_tests.rs`.
 
     cargo test -p lanebreak --lib io_driver
 

@@ -19,7 +19,7 @@ The protocol tells its driver of a leg that has run and failed (`Event::LegFaile
 
 ## Test
 
-`crates/lanebreak/src/call_tests.rs`: `a_backups_own_error_is_not_lost_if_the_deadlines_guard_ends_the_call`.
+`crates/lanebreak/src/calling/call_tests.rs`: `a_backups_own_error_is_not_lost_if_the_deadlines_guard_ends_the_call`.
 
     cargo test -p lanebreak --lib a_backups_own_error
 

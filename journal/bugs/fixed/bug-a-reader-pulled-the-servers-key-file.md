@@ -22,7 +22,7 @@ The served folder knew nothing of the key file.
 
 ## Fix
 
-A process notes each key file that it reads (`crates/lanebreak/src/key_paths.rs`), so the command, Rust and Python need no setting.
+A process notes each key file that it reads (`crates/lanebreak/src/base/key_paths.rs`), so the command, Rust and Python need no setting.
 
 - A pull of the file fails, by any name. So does a pull of a version that a rename has replaced, until that is written to.
 - A pulled folder leaves the file out, and the server warns once.

@@ -15,7 +15,7 @@ what was for live peers was dropped too.
 ## Fix
 
 Each express port has a reserve socket. A packet that finds its own socket full takes that, unless the kernel lists its next hop as an unresolved
-neighbour (`lanebreak/src/express/neighbours.rs`). Going by the kernel's list covers every kind of packet, and a live peer that has not been called before.
+neighbour (`lanebreak/src/lanes/express/neighbours.rs`). Going by the kernel's list covers every kind of packet, and a live peer that has not been called before.
 No try is put off, so a peer that returns is noticed as soon as before.
 
 ## Test

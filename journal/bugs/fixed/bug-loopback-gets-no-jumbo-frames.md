@@ -8,7 +8,7 @@ With an MTU of 9,000 on the loopback device, a packet to 127.0.0.1 carried 1,395
 
 ## Cause
 
-`crates/lanebreak/src/link.rs` did not ask for the route's MTU if the peer had a loopback address, because the lab's switches run there and model Ethernet.
+`crates/lanebreak/src/base/link.rs` did not ask for the route's MTU if the peer had a loopback address, because the lab's switches run there and model Ethernet.
 
 ## Fix
 

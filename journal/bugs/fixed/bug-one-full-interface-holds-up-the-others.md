@@ -14,7 +14,7 @@ its sending.
 
 ## Fix
 
-A thread has a sender, a socket, a queue limit and a blocked batch for each interface that it sends by (`lanebreak/src/bulk/outlets.rs`). The kernel
+A thread has a sender, a socket, a queue limit and a blocked batch for each interface that it sends by (`lanebreak/src/lanes/bulk/outlets.rs`). The kernel
 is asked for the interface toward each peer, and asked again after 10 s. A message keeps the one that it began with.
 
 ## Test

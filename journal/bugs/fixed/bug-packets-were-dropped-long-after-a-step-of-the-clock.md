@@ -17,7 +17,7 @@ A socket notes when it first saw the step. A packet whose stamp is too late to b
 
 ## Test
 
-`crates/lanebreak/src/express/port_tests.rs`: `a_step_forward_of_the_wall_clock_costs_no_packet_that_comes_after_it_was_seen`.
+`crates/lanebreak/src/lanes/express/port_tests.rs`: `a_step_forward_of_the_wall_clock_costs_no_packet_that_comes_after_it_was_seen`.
 
     cargo test -p lanebreak --lib a_step_forward
 

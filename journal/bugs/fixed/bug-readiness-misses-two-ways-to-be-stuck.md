@@ -8,7 +8,7 @@ Users see: `/readyz` stays 200 while every coroutine hangs until its deadline ca
 
 ## Cause
 
-`crates/lanebreak/src/health.rs` takes the end of any request that had started for progress, even if the handler was only cancelled. Under a steady load, one is always being cancelled.
+`crates/lanebreak/src/lanes/health.rs` takes the end of any request that had started for progress, even if the handler was only cancelled. Under a steady load, one is always being cancelled.
 
 A stream's first call is answered by the stream layer's own runtime. The stream then waits for Python's loop, and nothing counts it there.
 

@@ -12,7 +12,7 @@ The rules count the 19 that began over a second after the pause (P49, P81, P132)
 A server finds a stream by `Request::peer` and an id (`crates/stream/src/server/mod.rs`). A session keeps its first validated IP address as that name (V1). A caller has a session for each calling partition, and further partitions come into use under load.
 One that joins after the change has the new address. A stream's calls may take either session, and those by the other find no stream.
 
-The test shows those two names, and not a stream: `a_caller_has_one_address_after_its_router_has_moved`, in `crates/lanebreak/src/endpoint_tests.rs`. That this is what the audit met follows from reading the code. The run was not traced.
+The test shows those two names, and not a stream: `a_caller_has_one_address_after_its_router_has_moved`, in `crates/lanebreak/src/endpoint/tests.rs`. That this is what the audit met follows from reading the code. The run was not traced.
 
 No fix has been tried. If the name followed the return address, the streams that are open at the change would end. So streams probably need a name for their caller that is no address.
 

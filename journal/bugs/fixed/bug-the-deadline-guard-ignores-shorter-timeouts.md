@@ -16,7 +16,7 @@ A slot keeps its call's own deadline. The watchdog sleeps until the first call i
 
 ## Test
 
-`crates/lanebreak/src/express/deadlines_tests.rs`: `a_thread_that_stops_in_the_middle_of_a_turn_delays_no_shorter_timeout` and `..._no_call_that_is_awaited_late`.
+`crates/lanebreak/src/lanes/express/deadlines_tests.rs`: `a_thread_that_stops_in_the_middle_of_a_turn_delays_no_shorter_timeout` and `..._no_call_that_is_awaited_late`.
 
     cargo test -p lanebreak --lib deadlines::
 

@@ -19,7 +19,7 @@ The destructor of a long message, of a lent buffer or of a waker still holds up 
 
 ## Test
 
-`crates/lanebreak/src/express/deadlines_tests.rs`: `wakers_that_block_delay_the_end_of_no_other_call` and `calls_that_are_overdue_together_end_though_each_has_a_waker_that_blocks`.
+`crates/lanebreak/src/lanes/express/deadlines_tests.rs`: `wakers_that_block_delay_the_end_of_no_other_call` and `calls_that_are_overdue_together_end_though_each_has_a_waker_that_blocks`.
 
     cargo test -p lanebreak --lib that_block
 

@@ -18,6 +18,6 @@ The service could let go of a member that its source does not list and that has 
 
 ## Test
 
-`a_service_that_was_scaled_to_zero_frees_its_hosts_names`, in `crates/lanebreak/src/roles/claims_tests.rs`, is an expected failure.
+`a_service_that_was_scaled_to_zero_frees_its_hosts_names`, in `crates/lanebreak/src/lanes/roles/claims_tests.rs`, is an expected failure.
 
     cargo nextest run -p lanebreak --lib scaled_to_zero

@@ -12,7 +12,7 @@ In 9 runs of 24, the first request of 16 MB after the move ended *unknown* at it
 
 ## Cause
 
-It is not traced. The old flows are dead and new ones pass, so only some source ports work. The fallback's echoes always leave by the first (`send_by_udp` in `crates/lanebreak/src/tcp/mod.rs`), whose flow is dead.
+It is not traced. The old flows are dead and new ones pass, so only some source ports work. The fallback's echoes always leave by the first (`send_by_udp` in `crates/lanebreak/src/lanes/tcp/mod.rs`), whose flow is dead.
 So a lane probably falls back in the middle of the request, where it would have found a live path by itself. Why the request then fails is not known.
 
 ## Test

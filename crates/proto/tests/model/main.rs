@@ -150,7 +150,7 @@ fn without_any_one_of_the_rules_for_watermarks_a_call_runs_twice() {
 
 #[test]
 fn a_successor_that_speaks_only_of_itself_proves_nothing() {
-    for proof in [Proof::Receipt, Proof::Tenure] {
+    for proof in [Proof::Receipt, Proof::AddressAge] {
         assert_both_promises_break(Successors { calls: 1, losses: 0, proof, ..ONE_SUCCESSOR });
     }
 }

@@ -22,7 +22,7 @@ pub enum Proof {
     Receipt,
     /// A rejected design: the new server got the old one's port, on the same host, before the request left. The caller judges
     /// "before" by the ages of the two, and its clock may stand still.
-    Tenure,
+    AddressAge,
 }
 
 /// The ways to get rule S8 wrong.
@@ -149,7 +149,7 @@ impl Successors {
     fn start(&self, world: &mut World, at: usize) {
         let is_free = world.processes.iter().zip(HOSTS).all(|(it, host)| host != HOSTS[at] || !it.has_lock);
         let older = if self.proof == Proof::Watermark { BTreeSet::new() } else { world.requests.clone() };
-        if is_free || self.proof != Proof::Tenure {
+        if is_free || self.proof != Proof::AddressAge {
             world.processes[at] =
                 Process { life: Life::Serving, has_lock: is_free, older, ..Process::default() };
         }
@@ -175,8 +175,10 @@ impl Successors {
             Proof::Receipt => {
                 latest.filter(|it| process.strays.contains(it) && is_newer(it)).map(|it| it.seq)
             }
-            Proof::Tenure if HOSTS[previous.secret] != HOSTS[at] || previous.secret == at => None,
-            Proof::Tenure => latest.filter(|it| is_newer(it) || world.clock_has_stood_still).map(|it| it.seq),
+            Proof::AddressAge if HOSTS[previous.secret] != HOSTS[at] || previous.secret == at => None,
+            Proof::AddressAge => {
+                latest.filter(|it| is_newer(it) || world.clock_has_stood_still).map(|it| it.seq)
+            }
             Proof::Watermark if !process.has_lock && !self.has(Flaw::ReadsWithoutTheLock) => None,
             Proof::Watermark => {
                 let by_name = self.has(Flaw::MatchesByNameAlone);
@@ -262,7 +264,7 @@ impl Model for Successors {
         let waiting = world.calls[..self.calls].iter().position(|&call| call == Call::Waiting);
         steps.extend(waiting.map(|call| Step::Send { call }));
         steps.extend(may_lose.then_some(Step::Reboot { host: 0 }));
-        steps.extend((self.proof == Proof::Tenure).then_some(Step::CallersClockStandsStill));
+        steps.extend((self.proof == Proof::AddressAge).then_some(Step::CallersClockStandsStill));
     }
 
     fn next_state(&self, before: &World, step: Step) -> Option<World> {

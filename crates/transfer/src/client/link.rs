@@ -23,10 +23,10 @@ use crate::client::attempts::Attempts;
 use crate::client::divided::Window;
 use crate::client::drains::Drains;
 use crate::client::handle::Controls;
-use crate::client::headway::{Caller, Headway};
 use crate::client::pace::Pace;
 use crate::client::ping::{PING_AFTER, Watch};
 use crate::client::route::{Location, Route, check_required_name};
+use crate::client::stall_timer::{Caller, StallTimer};
 use crate::client::waiting::MAX_WAIT;
 use crate::client::watchdog::{Duty, Watchdog};
 use crate::common::error::TransferError;
@@ -85,7 +85,7 @@ pub(crate) struct Link<'a> {
     /// Only a transfer to or from a disk has one.
     pub watchdog: Option<Arc<Watchdog>>,
     pub watch: Watch,
-    headway: Headway,
+    stall_timer: StallTimer,
     attempts: Attempts,
     /// Since when the peer has been saying that it serves no objects.
     storeless_since: Option<Instant>,
@@ -126,7 +126,7 @@ impl<'a> Link<'a> {
             controls,
             waker,
             watchdog: None,
-            headway: Headway::default(),
+            stall_timer: StallTimer::default(),
             attempts: Attempts::default(),
             storeless_since: None,
             drains: Drains::default(),
@@ -242,7 +242,7 @@ impl<'a> Link<'a> {
             match self.ask_once(method, request.to_vec())? {
                 Reply::Answer(answer) => return Ok(answer),
                 // Both the request and its answer are short, so a refusal shows that the path is no obstacle.
-                Reply::Later(_) => self.headway.lost_since = None,
+                Reply::Later(_) => self.stall_timer.lost_since = None,
                 Reply::Lost => {}
             }
         }
@@ -289,13 +289,13 @@ impl<'a> Link<'a> {
             call.as_mut().poll(context)
         })?;
         let (failure, took) = (result.as_ref().err().map(|error| error.failure.clone()), began.elapsed());
-        let (reply, mut headway) = (self.judge(result, polls > 1), std::mem::take(&mut self.headway));
+        let (reply, mut stall_timer) = (self.judge(result, polls > 1), std::mem::take(&mut self.stall_timer));
         let reply = reply?;
         match failure {
-            Some(failure) => headway.on_failure(self.caller(), &failure, took)?,
-            None => headway.on_gain(self.caller()),
+            Some(failure) => stall_timer.on_failure(self.caller(), &failure, took)?,
+            None => stall_timer.on_gain(self.caller()),
         }
-        self.headway = headway;
+        self.stall_timer = stall_timer;
         Ok(reply)
     }
 
@@ -377,7 +377,7 @@ impl<'a> Link<'a> {
 
     /// Before another try at something on this host that is `busy`.
     pub fn pause_for_local(&mut self, busy: &io::Error) -> Result<(), AttemptError> {
-        if self.headway.finished_at.elapsed() > MAX_WAIT {
+        if self.stall_timer.finished_at.elapsed() > MAX_WAIT {
             let reason =
                 format!("{busy}; check for another transfer to that path, and the limit on open files");
             return Err(io::Error::new(io::ErrorKind::TimedOut, reason).into());

@@ -57,7 +57,7 @@ fn a_peer_that_answers_pings_but_never_opens_the_object_is_given_up() {
     server.handle(METHOD, Handler::blocking(hang));
     let mut link = Link::new(&client, &server.address().to_string(), "object", &controls).unwrap();
 
-    link.headway.lost_since = Some(Instant::now() - STALLED_AFTER);
+    link.stall_timer.lost_since = Some(Instant::now() - STALLED_AFTER);
     assert!(matches!(link.find(), Err(AttemptError::Failed(TransferError::Stalled { .. }))));
 }
 
@@ -121,7 +121,7 @@ fn a_draft_that_is_held_on_this_host_is_not_waited_for_for_ever() {
         (endpoint(&Key::generate()), Controls::default(), io::ErrorKind::WouldBlock.into());
     let mut link = Link::new(&endpoint, &endpoint.address().to_string(), "object", &controls).unwrap();
     assert!(link.pause_for_local(&busy).is_ok());
-    link.headway.finished_at -= MAX_WAIT;
+    link.stall_timer.finished_at -= MAX_WAIT;
     assert!(matches!(link.pause_for_local(&busy), Err(AttemptError::Failed(TransferError::Local(_)))));
 }
 

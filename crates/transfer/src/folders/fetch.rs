@@ -23,9 +23,9 @@ use super::manifest::Part;
 use super::members::join_interval;
 use super::wire::{self, OF_A_PULLER, OF_THE_SOURCE, PieceMethods, Wanted};
 use crate::client::drains::Drains;
-use crate::client::headway::Headway;
 use crate::client::link::{Link, PAUSE};
 use crate::client::ping::{PING_AFTER, PING_TIMEOUT, Watch};
+use crate::client::stall_timer::StallTimer;
 use crate::common::error::AttemptError;
 use crate::common::error::TransferError;
 use crate::disk::parallel::hashing_threads;
@@ -51,7 +51,7 @@ pub struct Fetch<'a> {
     draft: &'a Draft,
     pub crowd: Crowd,
     events: FuturesUnordered<LocalBoxFuture<'static, Event>>,
-    headway: Headway,
+    stall_timer: StallTimer,
     watch: Watch,
     served_at: Instant,
     drains: Drains,
@@ -63,7 +63,7 @@ pub struct Fetch<'a> {
 
 impl<'a> Fetch<'a> {
     pub fn new(link: &'a Link<'a>, draft: &'a Draft, acquaintances: Acquaintances) -> Self {
-        let (events, headway, drains, source_is_wrong, failed_write) = Default::default();
+        let (events, stall_timer, drains, source_is_wrong, failed_write) = Default::default();
         let (crowd, watch, served_at) =
             (Crowd::new(link.peer).knowing(acquaintances), link.watch.clone(), Instant::now());
         Self {
@@ -71,7 +71,7 @@ impl<'a> Fetch<'a> {
             draft,
             crowd,
             events,
-            headway,
+            stall_timer,
             watch,
             served_at,
             drains,
@@ -199,13 +199,13 @@ impl<'a> Fetch<'a> {
             },
         }
         if !self.crowd.waits_for_the_source() {
-            self.headway.on_wait(self.link.caller())?;
+            self.stall_timer.on_wait(self.link.caller())?;
         }
         Ok(())
     }
 
     fn on_gain(&mut self) {
-        self.headway.on_gain(self.link.caller());
+        self.stall_timer.on_gain(self.link.caller());
         self.on_served();
     }
 
@@ -308,7 +308,7 @@ impl<'a> Fetch<'a> {
     ) -> Result<(), TransferError> {
         self.crowd.on_failure(host, Instant::now());
         if host == self.link.peer {
-            self.headway.on_failure(self.link.caller(), &error.failure, took)?;
+            self.stall_timer.on_failure(self.link.caller(), &error.failure, took)?;
         }
         Ok(())
     }

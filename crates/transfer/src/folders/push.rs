@@ -16,9 +16,9 @@ use super::tree::Tree;
 use super::window::Window;
 use super::wire::{self, PUSH, Push, Stage};
 use crate::client::handle::Progress;
-use crate::client::headway::Headway;
 use crate::client::link::Link;
 use crate::client::pace::{Backoff, Pace};
+use crate::client::stall_timer::StallTimer;
 use crate::client::tether::Tether;
 use crate::client::withdrawal::LastCommit;
 use crate::common::buffers::Buffers;
@@ -34,7 +34,7 @@ const PAUSE: Duration = Duration::from_millis(50);
 
 /// What one attempt has learned of its link.
 struct Flow {
-    headway: Headway,
+    stall_timer: StallTimer,
     window: Window,
     backoff: Backoff,
     /// A part that is going in slices, and how much of it the server has.
@@ -106,9 +106,9 @@ fn attempt(
     let ask = |link: &mut Link<'_>| wire::ask(link, PUSH, &wire::encode(&(ticket, Push::Status)));
     last_commit.release = Some((PUSH, wire::encode(&(ticket, Push::Release))));
     let mut pace = Pace::new();
-    let (mut stage, mut first_held, (headway, backoff, begun)) =
+    let (mut stage, mut first_held, (stall_timer, backoff, begun)) =
         (Stage::Manifest(0), None, Default::default());
-    let flow = Mutex::new(Flow { headway, window: Window::new(PIECES_AT_ONCE), backoff, begun });
+    let flow = Mutex::new(Flow { stall_timer, window: Window::new(PIECES_AT_ONCE), backoff, begun });
     let mut note = |done_bytes| {
         let resumed_bytes = *first_held.get_or_insert(done_bytes);
         *controls.progress() = Progress { total_bytes: Some(total_bytes), done_bytes, resumed_bytes };
@@ -132,7 +132,7 @@ fn attempt(
                 }
             }
             Stage::Working => {
-                lock(&flow).headway.on_wait(link.caller())?;
+                lock(&flow).stall_timer.on_wait(link.caller())?;
                 ask(link)?
             }
             Stage::Wants { parts, held_bytes } => {
@@ -182,7 +182,7 @@ fn put(
                 }
                 return Err((error.failure, took));
             }
-            flow.headway.on_gain(caller);
+            flow.stall_timer.on_gain(caller);
             watch.on_answer();
             match flow.backoff.on_success(took) {
                 None => flow.window.on_slice(began, began + took),
@@ -210,7 +210,7 @@ fn put(
             if !manifest.is_part(part, &data) {
                 return Err(io::ErrorKind::InvalidData.into());
             }
-            let verdict = lock(flow).headway.on_failure(caller, &failure, took);
+            let verdict = lock(flow).stall_timer.on_failure(caller, &failure, took);
             verdict.unwrap_or_else(|error| *lock(&stalled) = Some(error));
             std::thread::sleep(PAUSE);
             Err(io::ErrorKind::Interrupted.into())

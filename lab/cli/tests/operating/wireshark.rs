@@ -83,7 +83,7 @@ fn the_fields_of_the_specifications_vectors_are_read_right() {
     let servers = dissect(&site.path("pcap"), &["lanebreak.server_ip", "lanebreak.server_port"]);
     assert_says(&servers, "::ffff:10.0.0.1\t7400\n");
     assert_says(
-        &dissect(&site.path("pcap"), &["lanebreak.tenure_ms", "lanebreak.watermark"]),
+        &dissect(&site.path("pcap"), &["lanebreak.address_age_ms", "lanebreak.watermark"]),
         "9\t0x800000000000000c\n",
     );
     assert_says(&dissect(&site.path("pcap"), &["lanebreak.salt"]), "3132333435363738\n");

@@ -22,9 +22,9 @@ const RESTART_INTERVALS: u32 = 16;
 /// A CPU-limited host's own absences look like delay and a slow link. So at least this much of its rate outlasts an interval.
 const CPU_LIMITED_DECAY: f64 = 15.0 / 16.0;
 /// A queue of our own falls to this part by the time that the rate does.
-const RELIEF: f64 = 0.5;
+const QUEUE_FALL: f64 = 0.5;
 /// While time is short and each cut leaves more than this part, cuts to it must do. Halving the rate by such cuts took 0.9 s.
-const HURRIED_RELIEF: f64 = 0.75;
+const HURRIED_QUEUE_FALL: f64 = 0.75;
 /// Ambient delay is forgotten after so many intervals, since our own queue may have taken its place.
 const AMBIENT_INTERVALS: u32 = 128;
 /// The queue that is aimed at where hosts are never late.
@@ -71,7 +71,8 @@ impl Sample {
     /// Whether the host's other endpoints alone bring half of its `earlier` rate, and this one's `own` is not starved.
     /// Any delay is then the host's own queue.
     fn is_hosts_queue(&self, earlier: Rate, own: Rate) -> bool {
-        self.others.rate > earlier.times(RELIEF) && own > self.share_of(self.host_rate()).times(LEAST_SHARE)
+        self.others.rate > earlier.times(QUEUE_FALL)
+            && own > self.share_of(self.host_rate()).times(LEAST_SHARE)
     }
 }
 
@@ -262,7 +263,10 @@ impl Bottleneck {
     fn start_up(&mut self, sample: Sample, earlier_delay: Duration) -> Rate {
         let highest = self.rate.map_or(sample.rate, |rate| rate.max(sample.rate));
         // The link is full, and the host's other endpoints have a good part of it.
-        if !sample.is_laxity_low && self.is_over_target() && sample.others.rate > sample.rate.times(RELIEF) {
+        if !sample.is_laxity_low
+            && self.is_over_target()
+            && sample.others.rate > sample.rate.times(QUEUE_FALL)
+        {
             self.phase = Phase::Steady;
             return sample.rate;
         }
@@ -312,9 +316,10 @@ impl Bottleneck {
         if sample.delay > delay.mul_f64(MAX_GAIN) {
             // The queue is still growing, so the cuts have yet to begin to tell.
             self.phase = Phase::Draining { rate, host_rate, delay: sample.delay, kept: 1.0 };
-        } else if gain >= 1.0 && (kept >= 1.0 || sample.delay < delay.mul_f64(RELIEF)) {
+        } else if gain >= 1.0 && (kept >= 1.0 || sample.delay < delay.mul_f64(QUEUE_FALL)) {
             self.phase = Phase::Steady;
-        } else if kept <= if sample.is_laxity_low && gain > HURRIED_RELIEF { HURRIED_RELIEF } else { RELIEF }
+        } else if kept
+            <= if sample.is_laxity_low && gain > HURRIED_QUEUE_FALL { HURRIED_QUEUE_FALL } else { QUEUE_FALL }
             && sample.delay.mul_f64(MAX_GAIN) >= earlier_delay
             && !sample.is_hosts_queue(host_rate, before)
         {

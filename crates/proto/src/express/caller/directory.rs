@@ -64,7 +64,7 @@ pub struct Session {
     /// The server has had its address since this time or longer.
     pub opened_at: Time,
     /// For how long the server had had its address by then, by its own word.
-    pub tenure_ms: u32,
+    pub address_age_ms: u32,
     /// And for how long it had run, at least.
     pub age: Time,
     /// How long the session's first hello took, if that is the one which was answered.
@@ -111,7 +111,7 @@ impl Trust {
 impl Session {
     #[inline]
     pub fn recipient(&self) -> Recipient {
-        let had_address_by = self.opened_at - Duration::from_millis(self.tenure_ms.into());
+        let had_address_by = self.opened_at - Duration::from_millis(self.address_age_ms.into());
         Recipient { incarnation: self.incarnation, began_by: self.clock.began_by().min(had_address_by) }
     }
 

@@ -81,7 +81,7 @@ impl<T> Caller<T> {
         let link = peer.link.as_ref().expect("it could leave");
         // Perhaps no request will follow the handshake.
         link.acknowledge(&mut self.outbox);
-        let (&Session { incarnation, opened_at, tenure_ms, age, prompt_rtt, .. }, peer) =
+        let (&Session { incarnation, opened_at, address_age_ms, age, prompt_rtt, .. }, peer) =
             (&*link.session, peer.address);
         if bundle.class.errand.looked_up_at >= opened_at {
             for index in bundle.open.indexes() {
@@ -89,12 +89,12 @@ impl<T> Caller<T> {
             }
             return self.free_if_ended(key, false);
         }
-        let (tenure, age) = (Duration::from_millis(tenure_ms.into()), age - Time(0));
+        let (address_age, age) = (Duration::from_millis(address_age_ms.into()), age - Time(0));
         for (call, mut held) in self.unpack(key) {
             let at = held.leave_by;
             self.timers.set(Timer::Held(call), &mut held.leave_by, at);
             self.holds.calls.insert(call, held);
-            self.holds.new.push(Held { call, peer, incarnation, opened_at, tenure, age, prompt_rtt });
+            self.holds.new.push(Held { call, peer, incarnation, opened_at, address_age, age, prompt_rtt });
         }
     }
 

@@ -11,9 +11,12 @@ use crate::express::{Answer, Event, Read, RequestId, Response, Sink};
 use crate::units::{Method, Time};
 
 impl<T> Express<T> {
-    /// Has `tenure_of` asked for how long the host has had the address at which a hello arrives (rule S10).
-    pub fn ask_for_tenures(&mut self, tenure_of: impl Fn(IpAddr) -> Duration + Send + Sync + 'static) {
-        self.server.acceptor().ask_for_tenures(tenure_of);
+    /// Has `address_age_of` asked for how long the host has had the address at which a hello arrives (rule S10).
+    pub fn ask_for_address_ages(
+        &mut self,
+        address_age_of: impl Fn(IpAddr) -> Duration + Send + Sync + 'static,
+    ) {
+        self.server.acceptor().ask_for_address_ages(address_age_of);
     }
 
     /// Has the whole endpoint deal new sessions among only its first so many serving `shards`.

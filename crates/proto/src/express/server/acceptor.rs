@@ -39,7 +39,7 @@ pub struct Acceptor {
     incarnation: [u8; 8],
     tokens: TokenKey,
     pub(super) memory: Arc<Memory>,
-    tenure_of: OnceLock<Box<dyn Fn(IpAddr) -> Duration + Send + Sync>>,
+    address_age_of: OnceLock<Box<dyn Fn(IpAddr) -> Duration + Send + Sync>>,
     /// New sessions are dealt among the first so many shards.
     pub(super) shards_in_use: AtomicUsize,
     state: Mutex<State>,
@@ -93,14 +93,14 @@ impl Acceptor {
             memory: Memory::new(config.held_bytes(1)),
             config,
             shards_in_use: usize::MAX.into(),
-            tenure_of: OnceLock::new(),
+            address_age_of: OnceLock::new(),
             state: Mutex::new(State { keys, sessions, watermarks, closed_at: None }),
         })
     }
 
-    /// Has `tenure_of` asked for how long the host has had the address at which a hello arrives (rule S10). The first one stays.
-    pub fn ask_for_tenures(&self, tenure_of: impl Fn(IpAddr) -> Duration + Send + Sync + 'static) {
-        self.tenure_of.get_or_init(|| Box::new(tenure_of));
+    /// Has `address_age_of` asked for how long the host has had the address at which a hello arrives (rule S10). The first one stays.
+    pub fn ask_for_address_ages(&self, address_age_of: impl Fn(IpAddr) -> Duration + Send + Sync + 'static) {
+        self.address_age_of.get_or_init(|| Box::new(address_age_of));
     }
 
     pub(super) fn config(&self) -> &Config {
@@ -154,7 +154,9 @@ impl Acceptor {
             incarnation: self.incarnation,
             clock: now.into(),
             parameters: self.config.parameters_for(from),
-            tenure_ms: u32::try_from(self.tenure(now, hello, to).as_millis()).unwrap_or(u32::MAX).into(),
+            address_age_ms: u32::try_from(self.address_age(now, hello, to).as_millis())
+                .unwrap_or(u32::MAX)
+                .into(),
             features,
             sighting: Sighting {
                 address: from.into(),
@@ -169,12 +171,12 @@ impl Acceptor {
     }
 
     /// For how long this server has had the address that a hello dialled, or less (rule S10).
-    fn tenure(&self, now: Time, hello: &Hello, to: SocketAddr) -> Duration {
+    fn address_age(&self, now: Time, hello: &Hello, to: SocketAddr) -> Duration {
         match to.ip().to_canonical() {
             // An alias may have been pointed here just now.
             _ if hello.server != to.into() => Duration::ZERO,
             ip if ip.is_loopback() => now - Time(0),
-            ip => self.tenure_of.get().map_or(Duration::ZERO, |tenure_of| tenure_of(ip)),
+            ip => self.address_age_of.get().map_or(Duration::ZERO, |address_age_of| address_age_of(ip)),
         }
     }
 

@@ -113,7 +113,7 @@ impl Member {
             incarnation: [0; 8],
             clock,
             parameters,
-            tenure_ms: 0.into(),
+            address_age_ms: 0.into(),
             features: Default::default(),
             sighting: Sighting { address: CALLER.into(), token: tokens.token(session.0, CALLER) },
             terms: hello.terms,

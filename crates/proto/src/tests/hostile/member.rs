@@ -73,7 +73,7 @@ impl Member {
             sent_at: hello.sent_at,
             session: id.0.into(),
             incarnation: [7; 8],
-            tenure_ms: 0.into(),
+            address_age_ms: 0.into(),
             watermark: Watermark::new(Some(Seq(1)), true),
             parameters,
             clock: Time(0).into(),
