@@ -1,6 +1,6 @@
 # The `lanebreak` command. From the repository's root:
 #
-#     docker build -f deploy/Dockerfile -t lanebreak:0.1.0 .
+#     docker build -f deploy/Dockerfile -t lanebreak:0.2.0 .
 FROM rust:1.95-trixie AS build
 WORKDIR /src
 COPY . .

@@ -39,7 +39,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: cache
-          image: lanebreak:0.1.0
+          image: lanebreak:0.2.0
           args:
             - cache
             - --listen=0.0.0.0:7400

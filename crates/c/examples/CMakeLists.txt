@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.16)
 project(examples CXX)
-find_package(lanebreak 0.1 REQUIRED)
+find_package(lanebreak 0.2 REQUIRED)
 add_executable(event_loop event_loop.cpp)
 target_link_libraries(event_loop lanebreak::lanebreak)
