@@ -8,14 +8,12 @@
 mod address_ages;
 mod ancillary;
 mod byte_lock;
-mod datagrams;
 mod ecn;
 mod fallback;
 mod group;
 mod lasting_file;
 mod link;
 mod listener;
-mod memory;
 mod netlink;
 mod own_descriptors;
 mod pages;
@@ -32,14 +30,12 @@ mod wait;
 
 pub use address_ages::AddressAges;
 pub use byte_lock::try_lock_byte;
-pub use datagrams::Datagrams;
 pub use ecn::Ecn;
 pub use fallback::Fallback;
 pub use group::{Sorting, can_sort, shard_of};
 pub use lasting_file::LastingFile;
 pub use link::{Link, interface_of, link_of, link_toward, links_of_wildcard, source_toward};
 pub use listener::defer_accept;
-pub use memory::{MemoryNetwork, MemorySocket};
 pub use own_descriptors::read_without_descriptors;
 pub use pages::{HUGE_PAGE_BYTES, prefer_huge_pages};
 #[doc(hidden)]

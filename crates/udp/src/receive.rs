@@ -35,19 +35,6 @@ struct Slot {
     ancillary: Ancillary,
     buffer: libc::iovec,
     length: usize,
-    /// In place of `from` and `ancillary`, for a batch that did not come from the kernel.
-    described: Option<Description>,
-}
-
-/// All of a [`Batch`] but its bytes.
-#[derive(Clone, Copy)]
-pub(crate) struct Description {
-    pub from: SocketAddr,
-    pub to: Option<IpAddr>,
-    pub dscp: u8,
-    pub ecn: Ecn,
-    pub segment_bytes: usize,
-    pub arrived: Option<SystemTime>,
 }
 
 // SAFETY: its pointers are to its own memory on the heap, and only the kernel follows them.
@@ -75,7 +62,7 @@ pub struct Batch<'a> {
 impl Slot {
     fn new() -> Self {
         let buffer = libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 0 };
-        Self { from: RawAddress::default(), ancillary: Ancillary::EMPTY, buffer, length: 0, described: None }
+        Self { from: RawAddress::default(), ancillary: Ancillary::EMPTY, buffer, length: 0 }
     }
 
     /// A header with which the kernel fills this slot and `bytes`.
@@ -85,25 +72,20 @@ impl Slot {
     }
 
     fn note_lengths(&mut self, header: &libc::msghdr, length: usize) {
-        (self.length, self.described) = (length, None);
+        self.length = length;
         self.ancillary.length = header.msg_controllen as _;
     }
 
     fn batch<'a>(&self, bytes: &'a mut [u8]) -> Batch<'a> {
-        let Description { from, to, dscp, ecn, segment_bytes, arrived } =
-            self.described.unwrap_or_else(|| self.describe());
-        Batch { from, to, dscp, ecn, segment_bytes, arrived, bytes: &mut bytes[..self.length] }
-    }
-
-    fn describe(&self) -> Description {
         let received = self.ancillary.parse();
-        Description {
+        Batch {
             from: self.from.canonical(),
             to: received.to,
             dscp: received.traffic_class >> 2,
             ecn: Ecn::of_traffic_class(received.traffic_class),
             segment_bytes: received.segment_bytes.unwrap_or(self.length).max(1),
             arrived: received.arrived,
+            bytes: &mut bytes[..self.length],
         }
     }
 }
@@ -147,19 +129,6 @@ impl Inbox {
     /// Whether the last receive took all that the socket had.
     pub fn emptied_socket(&self) -> bool {
         self.filled < self.asked
-    }
-
-    /// Replaces its contents with as many of `batches` as it has room for, and returns how many that is.
-    pub(crate) fn fill_from(&mut self, batches: impl Iterator<Item = (Description, Vec<u8>)>) -> usize {
-        self.headers.clear();
-        (self.filled, self.asked) = (0, self.slots.len());
-        let rooms = self.slots.iter_mut().zip(self.bytes.chunks_exact_mut(SLOT_BYTES));
-        for ((slot, room), (description, bytes)) in rooms.zip(batches) {
-            room[..bytes.len()].copy_from_slice(&bytes);
-            (slot.length, slot.described) = (bytes.len(), Some(description));
-            self.filled += 1;
-        }
-        self.filled
     }
 
     /// Makes the headers ready for the kernel. Writing all of them for each receive would touch 10 KB.

@@ -1,12 +1,10 @@
-//! The kernel's sockets and those in memory keep the same contract.
+//! A batch arrives as the packets that were sent, with their addresses and marks.
 
-use std::io::ErrorKind;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
-use lanebreak_udp::{
-    Datagrams, Doorbell, Ecn, Envelope, Inbox, MemoryNetwork, Options, Socket, any_readable, wait_to_read,
-};
+use lanebreak_udp::{Doorbell, Ecn, Envelope, Inbox, Options, Socket, any_readable, wait_to_read};
 
 const SEGMENT_BYTES: usize = 1_000;
 
@@ -14,12 +12,12 @@ fn any_port() -> SocketAddr {
     ([127, 0, 0, 1], 0).into()
 }
 
-fn envelope(to: &dyn Datagrams) -> Envelope {
+fn envelope(to: &Socket) -> Envelope {
     Envelope { to: to.local_addr(), from: None, segment_bytes: SEGMENT_BYTES, dscp: 46, ecn: Ecn::Ect0 }
 }
 
 /// Reads so many packets, and checks that they came as `sender` sent them, and that no more wait.
-fn receive(receiver: &dyn Datagrams, sender: &dyn Datagrams, count: usize) -> Vec<Vec<u8>> {
+fn receive(receiver: &Socket, sender: &Socket, count: usize) -> Vec<Vec<u8>> {
     let (mut inbox, mut packets) = (Inbox::new(1), Vec::new());
     while packets.len() < count {
         let readable =
@@ -35,7 +33,7 @@ fn receive(receiver: &dyn Datagrams, sender: &dyn Datagrams, count: usize) -> Ve
     packets
 }
 
-fn carries_batches_of_any_length(sender: &dyn Datagrams, receiver: &dyn Datagrams) {
+fn carries_batches_of_any_length(sender: &Socket, receiver: &Socket) {
     for length in [1, SEGMENT_BYTES, 3_500, 70_001] {
         let bytes = Vec::from_iter((0..length).map(|at| (at / 7) as u8));
         sender.send(&envelope(receiver), &bytes).unwrap();
@@ -50,30 +48,4 @@ fn carries_batches_of_any_length(sender: &dyn Datagrams, receiver: &dyn Datagram
 fn the_kernels_sockets_carry_batches_of_any_length() {
     let [sender, receiver] = [(); 2].map(|()| Socket::bind(any_port(), &Options::default()).unwrap());
     carries_batches_of_any_length(&sender, &receiver);
-}
-
-#[test]
-fn sockets_in_memory_carry_batches_of_any_length() {
-    let network = MemoryNetwork::default();
-    let [sender, receiver] = [(); 2].map(|()| network.bind(any_port()).unwrap());
-    carries_batches_of_any_length(&sender, &receiver);
-}
-
-#[test]
-fn a_filter_loses_single_packets_of_a_batch() {
-    let network = MemoryNetwork::default();
-    let [sender, receiver] = [(); 2].map(|()| network.bind(any_port()).unwrap());
-    network.set_filter(|_, _, packet| packet[0] != 1);
-    sender.send(&envelope(&receiver), &[[0; SEGMENT_BYTES], [1; _], [2; _]].concat()).unwrap();
-    assert_eq!(receive(&receiver, &sender, 2), [[0; SEGMENT_BYTES], [2; _]]);
-}
-
-#[test]
-fn an_address_in_memory_is_taken_until_its_socket_is_dropped() {
-    let network = MemoryNetwork::default();
-    let socket = network.bind(any_port()).unwrap();
-    let address = socket.local_addr();
-    assert_eq!(network.bind(address).err().map(|error| error.kind()), Some(ErrorKind::AddrInUse));
-    drop(socket);
-    assert_eq!(network.bind(address).unwrap().local_addr(), address);
 }

@@ -11,7 +11,7 @@ use lanebreak_proto::{
     Addresses, GRANT_BYTES, GRANTS_BYTES, MAX_BATCH_BYTES, Partition, Path, Time, ToExpress, Transmit,
     partition_of,
 };
-use lanebreak_udp::{Datagrams, Ecn, Envelope, Inbox, Socket};
+use lanebreak_udp::{Ecn, Envelope, Inbox, Socket};
 
 use super::backlog::{Backlog, SendQueues};
 use super::grants::Grants;
@@ -473,7 +473,7 @@ fn send_data(shared: &Shared, socket: &Socket, transmit: &mut Transmit, buffer: 
 }
 
 /// Returns `false` if the socket is full. Any other failure is as good as a loss.
-fn send(shared: &Shared, socket: &impl Datagrams, transmit: &Transmit, buffer: &[u8]) -> bool {
+fn send(shared: &Shared, socket: &Socket, transmit: &Transmit, buffer: &[u8]) -> bool {
     let carrier = &shared.settings.carrier;
     if transmit.from.is_none() {
         carrier.on_bulk_sent(shared.clock.now(), transmit.to);
