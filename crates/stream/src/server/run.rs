@@ -1,7 +1,10 @@
 //! One run of the application's handler. Calls are answered elsewhere, so it may wait for its thread, or hold that.
 //!
 //! Only the handler's result ends the responses cleanly: a client that is told of success knows that the handler returned it.
+//! And only the client's clock ends a stream for its time. The deadlines that a server knows can be a little early, so a run that
+//! is past them says nothing, and waits until the stream is forgotten.
 
+use std::future::pending;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
@@ -55,10 +58,14 @@ impl Run {
         turn: Turn,
         forgotten: oneshot::Receiver<bool>,
     ) {
-        // The runtime may be late. Until `start_by` the client surely waits.
-        let start_by = Deadline::of_stream(self.timeout, call.start_by().into());
-        if !turn.take() || start_by.time_left().is_zero() || self.responses.is_closed() {
+        if !turn.take() || self.responses.is_closed() {
             return self.responses.fail(Failure::Executed(Fault::Interrupted));
+        }
+        // The runtime may be late. Until `start_by` the client surely waits.
+        if Deadline::of_stream(self.timeout, call.start_by().into()).time_left().is_zero() {
+            drop((call, self.place.take()));
+            let _ = forgotten.await;
+            return;
         }
         if self.client.is_lost() {
             self.operation.conclude(Conclusion::NotExecuted);
@@ -79,7 +86,7 @@ impl Run {
             responses.readable().await;
             *has_answered = true;
             table.answer_open(*key);
-            std::future::pending().await
+            pending().await
         };
         let was_reading = tokio::select! {
             biased;
@@ -146,9 +153,10 @@ async fn run(
             (handler.await, (Vec::new(), end))
         }
     };
+    drop(place);
     // A handler that watches its deadline may stop for that, and return success, before any timer has ended its stream.
-    if deadline.time_left().is_zero() {
-        responses.fail(Failure::Executed(Fault::Interrupted));
+    if deadline.time_left().is_zero() && responses.end().is_none() {
+        return pending().await;
     }
     let end = match result {
         Ok(Ok(())) if is_shutting_down() => failing(Failure::Executed(Fault::Interrupted)),
@@ -156,7 +164,6 @@ async fn run(
         Ok(Err(failure)) => failing(failure),
         Err(_) => failing(Failure::Executed(Fault::Panicked)),
     };
-    drop(place);
     let was_broken_off = responses.end().is_some();
     responses.add(pieces, Some(end));
     // The pipe may have made a failure of this end.

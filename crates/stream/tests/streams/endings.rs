@@ -2,7 +2,7 @@
 
 use std::sync::{Mutex, mpsc};
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, TryFutureExt};
 use tokio::runtime::{self, Handle};
 use tokio::sync::Notify;
 
@@ -10,6 +10,7 @@ use crate::*;
 
 /// The start of an item.
 const HALF: &[u8] = &[7; forged::GRANULE];
+const EARLY: Duration = Duration::from_millis(500);
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_handler_that_has_finished_its_responses_runs_to_its_end_before_its_client_is_told() {
@@ -224,4 +225,38 @@ async fn a_handler_that_stops_at_its_deadline_does_not_end_its_stream_cleanly() 
             assert_eq!(responses.recv().await.unwrap_err().failure, Failure::Unknown(Doubt::TimedOut));
         }
     }
+}
+
+/// A bundle states the earliest deadline of its calls, up to 15 ms before that of another. This relay makes that `EARLY`.
+async fn expect_a_timeout_from(handler: Handler) {
+    let serving = builder().handle("talk", handler).bind("127.0.0.1:0").unwrap();
+    let onward = builder().bind("127.0.0.1:0").unwrap().for_streams();
+    let (onward, server) = (onward.with_timeout(lanebreak::MAX_TIMEOUT - EARLY), serving.address());
+    let relay = forged::server(Handler::tokio(move |request: lanebreak::Request| {
+        onward.call(server, request.method(), request.into_body()).err_into()
+    }));
+    let client = Client::new(&builder().bind("127.0.0.1:0").unwrap(), relay.address(), "talk");
+    let error = client.with_timeout(LONG).call("").await.unwrap_err();
+    assert_eq!(error.failure, Failure::Unknown(Doubt::TimedOut));
+}
+
+#[tokio::test]
+async fn a_stream_times_out_though_its_handler_stops_at_a_deadline_before_its_clients() {
+    let server = Server::new(async |stream: Exchange| {
+        tokio::time::sleep_until(stream.deadline.unwrap().into()).await;
+        Ok(())
+    });
+    expect_a_timeout_from(server.handler()).await;
+}
+
+#[tokio::test]
+async fn a_stream_times_out_though_its_server_finds_it_too_late_to_start_before_its_client_does() {
+    let late = runtime::Builder::new_current_thread().build().unwrap();
+    let handler = Server::new(async |_| std::future::pending().await).handler_on(late.handle().clone());
+    let (_stop, stopped) = tokio::sync::oneshot::channel::<()>();
+    std::thread::spawn(move || {
+        std::thread::sleep(LONG - EARLY / 2);
+        late.block_on(stopped)
+    });
+    expect_a_timeout_from(handler).await;
 }
