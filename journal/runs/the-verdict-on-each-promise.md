@@ -2,7 +2,7 @@
 
 An independent review, by someone who wrote none of the library, gave a verdict on each of [the 130 promises](../../docs/promise-list.md). It rests on [the last audit](the-last-audit.md), and on the 59 bugs that are open.
 
-**83 held, 7 held in part, 38 are broken and 2 were not judged.** Of the brief's five, Whole and Once held. Ends, Fast and Moves are broken.
+**83 held, 7 held in part, 38 are broken and 2 were not judged.** Of the five main promises, Whole and Once held. Ends, Fast and Moves are broken.
 
 | Verdict | Means | Promises |
 |---|---|---|
@@ -16,7 +16,7 @@ Each named test is in `scripts/test`, was read to see that it asserts its promis
 
 No promise on the list is broken by [a lost panic hook](../bugs/fixed/bug-a-panic-hook-is-lost-while-a-runtime-is-asked.md), [the aims of crowded links](../bugs/open/bug-crowded-links-miss-their-aims.md) or [rare turns](../bugs/open/bug-turns-are-rare-behind-a-lasting-backlog.md), which are open too.
 
-## The brief's five
+## The five main promises
 
 | | Promise | Verdict | Judged by |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # What the first docs excused
 
-An independent review listed [the promises](../../docs/promise-list.md) P1 to P130 from the brief and the documents of 416700f. Later audits added the rest.
+An independent review listed [the promises](../../docs/promise-list.md) P1 to P130 from the requirements and the documents of 416700f. Later audits added the rest.
 Those documents attached the conditions and "known limits" below to their promises. The review held that they are **not** part of the promises, and that each is a bug to fix.
 Other entries cite them as W1 to W18. A source is a page of `docs/` at that commit, and a scene is one of the audit's.
 
@@ -8,7 +8,7 @@ Other entries cite them as W1 to W18. A source is a page of `docs/` at that comm
 |---|---|---|---|---|
 | W1 | Ends "needs a caller whose threads get to run": with overloaded cores or runtime, calls have ended up to 0.6 s late | README; promises | P2, P11 | `heal`, `busy` |
 | W2 | A Python call into a lent buffer has ended 0.3 s late on a busy host | promises | P2, P11, P87 | `python` |
-| W3 | Fast "needs priority queues in the switch, and free cores". (The brief's own test bed has priority queues.) Tables of figures also show 9 to 16 times in `scatter`, and 14 when cold with no priorities | README; promises; performance | P4 | `incast` |
+| W3 | Fast "needs priority queues in the switch, and free cores". (The requirements' own test bed has priority queues.) Tables of figures also show 9 to 16 times in `scatter`, and 14 when cold with no priorities | README; promises; performance | P4 | `incast` |
 | W4 | Moves "needs a path that carries packets both ways" | promises | P5 | none: nothing can move without one |
 | W5 | An overloaded receiver that does not know its link's rate can finish half of what fits | README; promises | P23 | `overload` |
 | W6 | On busy cores with loss, a long message that fits is now and then refused at its deadline | README; promises | P5, P22 | `pulls` |

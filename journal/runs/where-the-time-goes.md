@@ -64,7 +64,7 @@ The last tenth of the shards take 41 ms, which is their own time on the link: th
 And at what load does the new lane give way, beside bcfcbf23 and TCP?
 
 **These VMs cannot give the full size.** The caller had eight cores and each of 50 servers two, with an MTU of 1,500 and no priorities. Their network is a tunnel, whose one thread at the caller carries about 1.1 Gbit/s.
-So 50 shards of 16 MB cannot arrive within a call's two seconds. The job was cut to shards of 2 MB and 300 steps a second, in four waves. Speeds vary between runs: the hypervisor took from 0.1 to 2.4 of the caller's cores. It cost 59 core-hours in all.
+So 50 shards of 16 MB cannot arrive within a call's two seconds. The job was cut to shards of 2 MB and 300 steps a second, in four waves. Speeds vary between runs: the hypervisor took from 0.1 to 2.4 of the caller's cores.
 
 | 51 VMs, ms | Limit | Lanebreak | bcfcbf23 | `tcp-careful` | `tcp-dscp` |
 |---|---|---|---|---|---|

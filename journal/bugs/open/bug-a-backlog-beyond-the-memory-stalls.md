@@ -4,7 +4,7 @@ Found as: an independent review
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: At a receiver with a `memory_bytes` of 16 MB or less, some of thousands of long messages at once can wait 0.6 s, or 1.3 s in an overload.
+Users see: If thousands of long messages arrive at once at a receiver whose `memory_bytes` is 16 MB or less, some can wait 0.6 s for a packet, or 1.3 s in an overload.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Found as: a developer's reading of the fix for last-1
 
 Kind: Restarts, failover and the rest
 
-Users see: If a cache's server restarts at an address that another cache with the same key still lists as its only server, and that cache's client gets there first, the first cache loses the values of all its servers.
+Users see: Two caches share a key. A server of the first restarts at an address that the second still lists as its only server. If the second cache's client calls it first, the first cache loses the values on all its servers.
 
 ## Cause
 

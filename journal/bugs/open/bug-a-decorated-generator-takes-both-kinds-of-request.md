@@ -4,7 +4,7 @@ Found as: an independent review
 
 Kind: Restarts, failover and the rest
 
-Users see: If a Python handler is a generator function behind a decorator, a plain call to its stream, or a stream to its plain method, runs the decorator and raises `HandlerFailed`. Q58 promises "not executed".
+Users see: If a Python handler is a generator function behind a decorator, a plain call to its stream, or a stream to its plain method, runs the decorator and raises `HandlerFailed`. It should end *not executed*.
 
 ## Cause
 

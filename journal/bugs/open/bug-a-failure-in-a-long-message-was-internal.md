@@ -4,7 +4,7 @@ Found as: an independent review
 
 Kind: Restarts, failover and the rest
 
-Users see: Through the proxies, a failure inside a message of over 16 MiB is `INTERNAL` to a client such as tonic's, if the 1 GiB that calls share had no room for it.
+Users see: Through the gRPC proxies, a call that fails in the middle of a message of over 16 MiB can end `INTERNAL` instead of with its own status. That happens when the proxy's 1 GiB of buffers is full.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Found as: an independent review
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: At a small port that another sender keeps full, the long messages of a sender with 10 ms of jitter can wait 1.9 s, and fail.
+Users see: If one sender keeps a switch port with a small buffer full, the long messages of another sender whose path has 10 ms of jitter can wait 1.9 s, and fail.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Found as: a simulated test, when an unrelated fix drew its runs anew
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: In simulation, where every port has 24 ms of jitter and TCP streams overflow one of them, one run in dozens stalls a message for 0.7 s or fails a call.
+Users see: In simulation, if every switch port has 24 ms of jitter and other programs' TCP overflows one port, one run in dozens stalls a message for 0.7 s or fails a call.
 
 ## How it showed
 

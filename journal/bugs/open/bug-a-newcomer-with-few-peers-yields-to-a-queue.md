@@ -4,7 +4,7 @@ Found as: a trace on 51 VMs
 
 Kind: Calls that fail though their load fits
 
-Users see: A light caller that has just started, and has at most six peers, sheds calls if one of them then keeps a queue of over about 200 ms.
+Users see: A caller that has just started, makes few calls and has at most six peers refuses its own calls as *overloaded* if other callers keep a queue of over about 200 ms at one of those peers.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found as: the price of [another fix](../fixed/bug-a-hedged-call-runs-twice-if-on
 
 Kind: Restarts, failover and the rest
 
-Users see: If a call's peer and backup are two addresses of one server, and the first is cut off, calls that have left for it end *unknown*. Later calls use the backup. A call also ends so if its peer dies and its backup starts while it is open, or within a round trip before. A method that is declared idempotent is spared.
+Users see: If a call's peer and its backup are two addresses of one server, and the first is cut off, calls already sent to it end *unknown*. Later calls use the backup. A call also ends *unknown* if its peer dies and its backup server started during the call, or within a round trip before it. Methods that are declared idempotent are not affected.
 
 ## Cause
 

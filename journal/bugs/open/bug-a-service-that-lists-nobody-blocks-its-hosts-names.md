@@ -4,7 +4,7 @@ Found as: the cost of [refusing names whose role is unknown](../fixed/bug-a-new-
 
 Kind: Restarts, failover and the rest
 
-Users see: While the source of a service with a role lists nobody, a call by another name of one of its last members' addresses ends "not executed", even once a new server has that address. Give that name a role, or drop the service.
+Users see: A service has a role, and its DNS name or file now lists no member. A call by another host name that resolves to one of its last members' addresses then ends *not executed*, even if a new server has that address. Give that name a role, or drop the service.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found as: reading the code
 
 Kind: Loads that TCP cannot finish in 1.2 s either
 
-Users see: After an outage, switches near their limit shed some steps, and hold others for over a second.
+Users see: After an outage of a switch that is near its packet rate limit, some steps are refused as *overloaded*, and others wait for over a second.
 
 ## How it showed
 

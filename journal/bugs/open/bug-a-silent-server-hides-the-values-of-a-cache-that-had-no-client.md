@@ -4,7 +4,7 @@ Found as: the price of [the fix for cache-1](../fixed/bug-a-cache-member-that-re
 
 Kind: Restarts, failover and the rest
 
-Users see: If a cache's server hears from no client for a second, because none is open or one end is paused, its older values miss until every other server of a service or of a list of names that was up before has answered. They are lost if one has restarted or is dropped first. New values are kept as usual, until the next such second.
+Users see: A cache lists its servers by name or by a service, and a server hears from no client for a second. That server's older values then miss until all the other servers have answered, and are lost if one of those restarts or is removed first. New values are stored as usual.
 
 ## How it showed
 

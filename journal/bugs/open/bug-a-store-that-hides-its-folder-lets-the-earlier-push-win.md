@@ -4,7 +4,7 @@ Found as: an independent review, what is left of [ops-21](../fixed/bug-through-a
 
 Kind: Restarts, failover and the rest
 
-Users see: A `Store` of your own wraps a `Folder`, and does not give it as its `folder`. Of two pushes that reach one file by two names, the later may then fail as `Superseded`.
+Users see: If your own `Store` wraps a `Folder` but does not return it from `Store::folder`, and two pushes reach one file by different names, the later push can fail as `Superseded`.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found as: a model check
 
 Kind: Restarts, failover and the rest
 
-Users see: If a server crashes and returns without its watermarks, as in a new container, a congested caller that seldom calls any one peer can have its next call to it end *unknown*.
+Users see: If a server crashes and returns without its files in `/dev/shm`, as in a new container, a congested caller that seldom calls any one peer can have its next call to that server end *unknown*.
 
 ## How it showed
 

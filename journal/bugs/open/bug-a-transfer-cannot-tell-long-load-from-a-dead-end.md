@@ -4,7 +4,7 @@ Found as: an independent review
 
 Kind: Late ends and late starts
 
-Users see: A transfer that gets nothing through waits for ten minutes, and not 30 s, if its path loses most packets beside other traffic. It waits for an hour if its peer's sync hangs, or its peer refuses everybody. Where load is the cause, it ends as `Stalled` after those times too.
+Users see: A transfer that makes no progress should fail after 30 s. It waits ten minutes if its path loses most of its packets while other traffic passes, and an hour if its peer's disk hangs in a sync or its peer refuses everybody. A transfer that only load holds up for that long also fails, as `Stalled`.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Found as: the cost of [noticing a missing volume in a container](../fixed/bug-a-
 
 Kind: Restarts, failover and the rest
 
-Users see: A server restarts during a transfer, and its folder is now on another volume for good, if only because a link was switched meanwhile. A push fails, and so does a pull unless it finds a replica. Starting it again succeeds.
+Users see: If a server restarts during a transfer with its folder on another disk, or with a link switched to one, a push fails. So does a pull, unless it finds a replica. Starting the transfer again succeeds.
 
 ## Why no fix is possible
 

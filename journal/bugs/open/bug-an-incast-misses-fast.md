@@ -4,7 +4,7 @@ Found as: W3, by [the last audit](../../runs/the-last-audit.md#by-hand)
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: Short calls can miss promise 4 where their hosts' threads are late, or the switch has no priority queues. In the simulated `incast`, where one waking in a thousand takes up to 4 ms, their P99 is 11 to 14 times the unloaded round trip, unless hosts are tuned and have priorities or open sessions. Real processes on a loaded machine have had up to 18 times with priorities, and 28 without.
+Users see: Short calls can miss promise 4 where threads wait for a core, or the switch has no priority queues. On a loaded machine their P99 has reached 18 times the unloaded round trip with priorities, and 28 times without. In the simulated `incast`, where one wake-up in a thousand takes up to 4 ms, it is 11 to 14 times, unless the hosts poll and have priorities or open sessions.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Found as: W5
 
 Kind: Calls that fail though their load fits
 
-Users see: An overloaded receiver that does not know its link's rate finishes fewer long messages than fit: 4 of 5 in the simulator and the lab. Through the audit's relay, 2 to 7 floods of 10 finish under 85% of what it gauged, also at a receiver that states a higher rate than the relay carries. With tuned hosts on crowded cores all can, and finish about half, or a quarter at worst.
+Users see: An overloaded receiver that does not know its link's rate, or is told too high a rate, finishes fewer long messages than the link could carry: typically 4 where 5 fit. Hosts that poll on crowded cores finish about half of what fits, and a quarter at worst.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Found as: an independent review, lanes-2
 
 Kind: Calls that fail though their load fits
 
-Users see: If a firewall passes only a caller's own two ports, and a hop also drops marked packets, the caller never connects. If that firewall filters outgoing ports, a hop that drops large packets fails calls for seconds. Admit any source port.
+Users see: If a firewall admits only a caller's own two source ports, and a router also drops packets with DSCP or ECN bits, the caller never connects. If the firewall filters those ports on the way out, a router that drops large packets fails calls for seconds. Admit any source port.
 
 ## Cause
 

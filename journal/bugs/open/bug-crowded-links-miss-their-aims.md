@@ -4,7 +4,7 @@ Found as: reading the code
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: On a link that many receivers fill, long messages stall for longer than their tests aim at, though under 500 ms.
+Users see: When dozens of receivers fill one uplink, or short calls fill a receiver's link, a long message can go 100 to 500 ms without a packet. No call fails.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Found as: pages-3
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: Behind a port that is smaller than its path, a flood of small long messages can overflow it by up to about 400 packets on idle cores, and by about 2,000 on busy ones.
+Users see: If a switch port's buffer is smaller than the path's bandwidth-delay product, a flood of messages of some tens of KB can overflow it: by up to about 400 packets on idle cores, and about 2,000 on busy ones. The packets are sent again.
 
 ## How it showed
 

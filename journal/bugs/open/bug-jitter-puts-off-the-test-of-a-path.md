@@ -4,7 +4,7 @@ Found as: the audit's scenes `mtu` and `marks`, [seed 9701](../../runs/the-third
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: If a hop begins to drop marked or large packets while the path has 30 ms of jitter, the calls of a busy caller can take about a second.
+Users see: If a router begins to drop large packets, or those with DSCP or ECN bits, while the path has 30 ms of jitter, a busy caller's calls can take about a second.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found as: a simulated test, when another fix drew its run anew
 
 Kind: Calls that fail though their load fits
 
-Users see: In simulation, where a port marks packets from 6.5 KB of queue on and jitter makes the round trip 20 ms, a call of 0.8 MB each way fails in two runs of five on an idle link.
+Users see: In simulation, if a switch marks ECN from a queue of only 6.5 KB and jitter makes the round trip 20 ms, a call of 0.8 MB each way fails in two runs of five on an idle link.
 
 ## How it showed
 

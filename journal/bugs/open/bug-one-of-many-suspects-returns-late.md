@@ -4,7 +4,7 @@ Found as: an independent review
 
 Kind: Restarts, failover and the rest
 
-Users see: With over 30 suspects, one that returns behind two dead paths of its eight can be refused for 1.2 s. Each further dead path adds 0.4 s or more, and with three, over 20 suspects are enough.
+Users see: If over 30 of a caller's peers are down, and one returns while two of its eight network paths are still dead, calls to it can go on failing for 1.2 s. Each further dead path adds 0.4 s or more. With three dead paths, over 20 dead peers are enough.
 
 ## How it showed
 

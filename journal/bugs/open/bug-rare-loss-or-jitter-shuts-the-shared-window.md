@@ -4,7 +4,7 @@ Found as: the scoreboard's rare `fitting` loads
 
 Kind: Calls that fail though their load fits
 
-Users see: A caller with more than six or so peers can have most of its calls shed, if its own link loses 10% of its packets or more amid jitter.
+Users see: If a caller has more than about six peers, and its own link has jitter and loses 10% of its packets or more, most of its calls can be refused as *overloaded*.
 
 ## How it showed
 

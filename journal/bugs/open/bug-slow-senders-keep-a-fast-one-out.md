@@ -4,7 +4,7 @@ Found as: trying [the mended bug of two interfaces](../fixed/bug-one-full-interf
 
 Kind: Calls that fail though their load fits
 
-Users see: With milliseconds of jitter, senders that keep their own slow link full can get a long message from a fast sender refused. If they have a second of backlog, letting many fast senders in at once now and then fails their own calls.
+Users see: With milliseconds of jitter, a receiver can refuse a fast sender's long message while other senders keep their own slow link full. If those have a second of backlog, many fast senders at once can instead make the slow senders' calls fail.
 
 ## How it showed
 

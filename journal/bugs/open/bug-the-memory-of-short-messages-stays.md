@@ -4,7 +4,7 @@ Found as: an independent review, ledger-5
 
 Kind: Restarts, failover and the rest
 
-Users see: After tens of thousands of short messages at once, an idle process can keep as much memory as they held. It uses that again, but the system does not get it back (P117).
+Users see: After tens of thousands of short messages at once, an idle process can keep as much memory as they held. It uses that again, but the system does not get it back.
 
 ## Cause
 

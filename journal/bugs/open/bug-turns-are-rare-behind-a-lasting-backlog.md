@@ -4,7 +4,7 @@ Found as: an independent review
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: At a host whose threads run late, one of hundreds of waiting long messages gets a packet every 100 to 330 ms, and not the promised 50.
+Users see: If hundreds of long messages wait at a host that is short of processor time, each gets a packet every 100 to 330 ms, where 50 ms is promised.
 
 ## How it showed
 
