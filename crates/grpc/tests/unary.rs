@@ -53,17 +53,22 @@ fn a_call_that_has_begun_outlasts_a_flood_of_new_calls_at_its_client() {
 #[tokio::test]
 async fn slow_hedged_calls_share_the_pings_of_their_peer() {
     const CALLS: u64 = 300;
-    let (arrive, mut arrivals) = unbounded_channel();
-    let [peer, backup] = [(); 2].map(|()| serve(("127.0.0.1", 0), &arrive));
-    let (client, addresses) = (builder().bind("127.0.0.1:0").unwrap(), [peer.address(), backup.address()]);
-    // The first call to a server takes one more Lanebreak call, to learn the server's name.
-    answered_hedge(&client, [addresses[0]; 2], &mut arrivals).await;
-    let earlier = peer.stats().counters.requests_dispatched;
-    // With such a deadline, each leg is one Lanebreak call, and one more to close it.
-    let call = call_within(Duration::from_millis(1_800));
-    join_all((0..CALLS).map(|_| unary::hedge(&call, &client, &addresses[0], &addresses[1]))).await;
-    let requests = peer.stats().counters.requests_dispatched - earlier;
-    assert!((1..3 * CALLS).contains(&requests), "{requests}");
+    // With such a deadline, each leg is one Lanebreak call, and one more to close it. A new server refuses each leg once, and
+    // so tells its name.
+    for (is_new, calls_per_leg) in [(false, 2), (true, 3)] {
+        let (arrive, mut arrivals) = unbounded_channel();
+        let [peer, backup] = [(); 2].map(|()| serve(("127.0.0.1", 0), &arrive));
+        let client = builder().bind("127.0.0.1:0").unwrap();
+        let addresses = [peer.address(), backup.address()];
+        if !is_new {
+            answered_hedge(&client, [addresses[0]; 2], &mut arrivals).await;
+        }
+        let earlier = peer.stats().counters.requests_dispatched;
+        let call = call_within(Duration::from_millis(1_800));
+        join_all((0..CALLS).map(|_| unary::hedge(&call, &client, &addresses[0], &addresses[1]))).await;
+        let requests = peer.stats().counters.requests_dispatched - earlier;
+        assert!((1..(calls_per_leg + 1) * CALLS).contains(&requests), "{requests}, is_new: {is_new}");
+    }
 }
 
 /// Gives its requests to `arrive`.

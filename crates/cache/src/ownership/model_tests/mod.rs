@@ -10,7 +10,7 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use self::world::{KEY_COUNT, Roster, SERVERS, Source, World, rosters};
-use super::{HEARTBEAT, LEASE};
+use super::{Attesting, HEARTBEAT, LEASE};
 
 const SOURCES: [Source; 3] = [Source::Service, Source::Names, Source::Addresses];
 
@@ -136,6 +136,18 @@ fn members_that_change_and_change_back_give_no_stale_hit_under_any_two_faults() 
 #[test]
 fn a_list_of_names_that_changes_and_changes_back_gives_no_stale_hit_without_an_excuse() {
     check_every_history(Source::Names, 1, 2, |first| vec![first]);
+}
+
+#[test]
+fn after_a_time_with_no_client_only_the_stores_of_ordinary_keys_wait() {
+    for (attesting, stored_at_once) in [(Attesting::Waived, KEY_COUNT), (Attesting::Required, 0)] {
+        let mut world = World::new(Source::Service, 3, [Some(0), Some(1), Some(2)]);
+        world.attesting = attesting;
+        assert_eq!(world.write_all(1), KEY_COUNT);
+        world.now += 2 * LEASE;
+        world.round(0, true);
+        assert_eq!((0..KEY_COUNT).filter(|&key| world.write(0, key)).count(), stored_at_once);
+    }
 }
 
 #[test]

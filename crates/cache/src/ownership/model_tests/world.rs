@@ -127,6 +127,8 @@ pub struct World {
     pub has_excuse: bool,
     /// Nor does it if its writer counted as another cache's.
     pub excuses_lineages: bool,
+    /// Clients waive rule 6 for immutable keys.
+    pub attesting: Attesting,
     servers: [Server; SERVERS],
     runs: u64,
     versions: [u32; KEY_COUNT],
@@ -148,6 +150,7 @@ impl World {
             source,
             has_excuse: false,
             excuses_lineages: false,
+            attesting: Attesting::Required,
             runs: SERVERS as u64,
             versions: [0; _],
         }
@@ -240,7 +243,7 @@ impl World {
                     member,
                     Some(&KEYS[key]),
                     usage,
-                    Attesting::Required,
+                    self.attesting,
                     self.now,
                 )?,
             ))
