@@ -153,5 +153,5 @@ fn marks_alone_make_no_megabyte_late() {
     let failed = Vec::from_par_iter(draws.filter(|breaches| !breaches.is_empty()));
     assert_none(failed.iter().flatten().filter(|it| !it.contains("may not be")).cloned().collect());
     let bug = "bug-marks-amid-jitter-make-a-megabyte-late";
-    lanebreak_test_support::expect_excess(bug, "draws fail a call", failed.len(), 0..=60);
+    lanebreak_test_support::expect_excess(bug, "draws fail a call", failed.len(), 0..=43);
 }
