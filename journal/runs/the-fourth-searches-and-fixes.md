@@ -31,6 +31,8 @@ operator-6, operator-11, operator-12, clients-14 and grpc-15 fail as written. [A
 
 ## Tests that changed
 
+[A later check](the-check-of-the-weaker-tests.md) has a verdict on each weaker one.
+
 | Test | Verdict of a review |
 |---|---|
 | `a_pull_goes_on_from_a_replica_however_often_it_is_resumed` | **Weaker**: an expected failure |

@@ -13,7 +13,7 @@ The third review also caught a rule for overload before it merged, which refused
 
 ## Tests that became weaker
 
-The reviews read every changed test. All others are as strict, or follow the new Q96.
+The reviews read every changed test. All others are as strict, or follow the new Q96. [A later check](the-check-of-the-weaker-tests.md) has a verdict on each of these.
 
 | Test | What it no longer shows |
 |---|---|

@@ -16,6 +16,9 @@ bcfcbf23 guessed, by the server's age and by a REJECT that anybody on the path c
 
 The service could let go of a member that its source does not list and that has not answered in its role for a minute. It would have to probe while nobody calls it, and P164 would need that exception. This was not built.
 
+That rule would also trade the refusal for a hole. A member that is cut off for a minute, and so unlisted by its health checks, would be shown the first key when it returned.
+To count the minute from the service's last call needs no probes, but does the same to every live member of an idle service whose source is broken.
+
 ## Test
 
 `a_service_that_was_scaled_to_zero_frees_its_hosts_names`, in `crates/lanebreak/src/lanes/roles/claims_tests.rs`, is an expected failure.

@@ -10,6 +10,9 @@ Users see: If your own `Store` wraps a `Folder` but does not return it from `Sto
 
 The server resolves links only in a store's `folder`. `Store` has no other way to say that two names are one, so they are ordered as two servers' pushes are. Nothing was built.
 
+The server could note which file a wrapped `Folder` is asked for within `Store::version`, as it notes that file's times. But a wrapper may rename objects, or look in several folders, so two different objects could be taken for one.
+A push would then supersede an unrelated one.
+
 ## Test
 
     cargo test -p lanebreak-transfer --test transfers store_that_wraps_a_folder

@@ -28,6 +28,6 @@ In a trace of the seed's own draw, marks hold the endpoint's window mostly at 10
 
 ## Test
 
-An expected failure in `lab/sim/tests/sim/swarm.rs`. **It no longer demands that the seed's own draw passes.** At most 60 of 101 draws may fail a call, and none may break another promise.
+An expected failure in `lab/sim/tests/sim/swarm.rs`. **It no longer demands that the seed's own draw passes.** At most 43 of 101 draws may fail a call, and none may break another promise.
 
     cargo test -p lanebreak-sim --test sim marks_alone

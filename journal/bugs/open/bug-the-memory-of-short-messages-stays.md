@@ -14,6 +14,10 @@ Their copies come from `malloc`. They are freed, and glibc keeps the pages.
 
 Nothing was built. [Long messages have mappings of their own](../fixed/bug-an-idle-server-kept-its-small-buffers.md), but a mapping for each short one would use up the process's mappings. `malloc_trim` gives the pages back, but walks the program's whole heap with its locks held.
 
+A C program measured that on glibc 2.36, three times each. It freed 25,000 blocks of 8,000 bytes, and then trimmed. With nothing else on the heap, `malloc_trim` took 9 to 10 ms of processor time.
+Beside 2 GB of the program's own blocks, every second one free, it took 145 to 209 ms. Other threads' allocations from that arena would wait so long, which is worse than the kept memory.
+One buffer for all the copies of a Python step would pass the test, but would leave responses and a server's requests as they are.
+
 ## Test
 
     scripts/test-python -k wide_step_of_short
