@@ -57,11 +57,7 @@ def test_a_virtual_address_with_an_alias(network: Network) -> None:
     Trial(network, VIRTUAL_IP, alias=True).everything()
 
 
-# It shows in about one run of three, so the mark is not strict.
-MOVED = pytest.mark.xfail(reason="bug-the-fallback-fails-a-push-after-a-backend-moves", raises=AssertionError)
-
-
-@pytest.mark.parametrize("falls_back", ["false", pytest.param("true", marks=MOVED)])
+@pytest.mark.parametrize("falls_back", ["false", "true"])
 def test_a_virtual_address_whose_backend_moves_while_old_flows_stay_tracked(
     network: Network, monkeypatch: pytest.MonkeyPatch, falls_back: str
 ) -> None:

@@ -19,7 +19,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
 use crate::frames::{self, Frames};
-use crate::{Inlet, lock};
+use crate::{Inlet, Slot, lock};
 
 /// More than a receiver grants to one sender at once.
 const MAX_BACKLOG_BYTES: usize = 8 << 20;
@@ -29,13 +29,14 @@ const MAX_BACKLOGS_BYTES: usize = 128 << 20;
 const READS_FOR: Duration = Duration::from_millis(100);
 /// It keeps a router's entry for an idle connection, and finds a peer whose host has gone.
 const KEEPALIVE: Duration = Duration::from_secs(30);
-/// A caller replaces a connection so long after its first retransmission, as when a firewall has forgotten it. That is quicker than
-/// TCP's second.
-const CALLERS_PATIENCE: Duration = Duration::from_millis(250);
-/// Only a caller can replace a connection, so a server bears a silent one for this long.
+/// A caller that only receives by a further slot's connection has no other way to learn that the server has given it up.
+const FURTHER_KEEPALIVE: Duration = Duration::from_secs(6);
+/// A connection ends so long after its first retransmission, as when a firewall has forgotten it. That is quicker than TCP's second.
+/// The caller then replaces it, and meanwhile a further slot's packets go by the first's.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// A server has nothing in place of the first slot's connection, so it bears that one's silence for this long.
 const SERVERS_PATIENCE: Duration = Duration::from_secs(60);
 
-#[derive(PartialEq)]
 pub enum End {
     Caller,
     Server,
@@ -63,21 +64,22 @@ pub struct Open(Arc<Connection>);
 impl Connection {
     pub fn open(
         stream: TcpStream,
-        end: End,
+        (end, slot): (End, Slot),
         addresses: Addresses,
         inlet: Arc<Inlet>,
         all_backlogs: &Arc<AtomicUsize>,
     ) -> io::Result<Open> {
         let socket = Unshared::new(Socket::from(stream.into_std()?));
         socket.set_tcp_nodelay(true)?;
+        let (keepalive, patience) = match (end, slot) {
+            (End::Server, 0) => (KEEPALIVE, SERVERS_PATIENCE),
+            (End::Caller, 1..) => (FURTHER_KEEPALIVE, PATIENCE),
+            _ => (KEEPALIVE, PATIENCE),
+        };
         // A sandbox may refuse any of these.
         _ = lanebreak_udp::stamp_segments(&socket);
-        _ = socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 6));
-        _ = socket.set_tcp_user_timeout(Some(if end == End::Server {
-            SERVERS_PATIENCE
-        } else {
-            CALLERS_PATIENCE
-        }));
+        _ = socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(keepalive).with_interval(keepalive / 6));
+        _ = socket.set_tcp_user_timeout(Some(patience));
         let open = Open(Arc::new(Self {
             socket,
             addresses,

@@ -21,7 +21,7 @@ async fn pair() -> Pair {
     let open = |stream, inlet: &Arc<Inlet>| {
         Connection::open(
             stream,
-            End::Server,
+            (End::Server, 0),
             Addresses { from: address, to: address },
             inlet.clone(),
             &backlogs,

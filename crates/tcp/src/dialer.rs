@@ -10,7 +10,7 @@ use std::time::Duration;
 use lanebreak_proto::{Addresses, Credential, Refusal};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::{Connection, End, Open};
 use crate::handshake::{self, Offer};
@@ -26,10 +26,12 @@ const HANDSHAKE_WITHIN: Duration = Duration::from_secs(4);
 const LOOK_FOR_PAIR_KEY: (Duration, u32) = (Duration::from_millis(5), 200);
 /// The bulk lane's further slots have so many connections in all. A caller with more peers has enough flows without.
 const MAX_FURTHER: usize = 2 * (SLOTS - 1);
-/// One of those closes when it has been idle for so long. After a failure, its slot does without for as long.
-const FURTHER_RESTS: Duration = Duration::from_secs(5);
-/// A server that has refused the connection for pages is short of descriptors, and is asked again only after so long.
-const PAGES_REST: Duration = Duration::from_secs(30);
+/// One of those closes when it has been idle for so long.
+const CLOSE_FURTHER_AFTER: Duration = Duration::from_secs(5);
+/// The least and the most time for which a further slot does without a connection, after a failure.
+const FURTHER_RESTS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(30));
+/// A connection that ends sooner counts as refused, as by a server that is short of descriptors.
+const PROVEN_AFTER: Duration = Duration::from_secs(1);
 
 /// One of a peer's ports.
 #[derive(Clone, Copy, Hash)]
@@ -113,7 +115,7 @@ impl Dialer {
             .map_err(|late| handshake::Failure::BrokenOff(late.into()))??;
         let inlet = self.host.inlet(port, slot, false).ok_or_else(closed)?;
         let addresses = Addresses { from: self.target.address(), to: ([0; 4], 0).into() };
-        Ok(Connection::open(stream, End::Caller, addresses, inlet, &self.carrier.backlog_bytes)?)
+        Ok(Connection::open(stream, (End::Caller, slot), addresses, inlet, &self.carrier.backlog_bytes)?)
     }
 
     /// For as long as the tasks are kept, each further slot of a bulk port gets a connection when that is wanted. That for pages
@@ -127,17 +129,19 @@ impl Dialer {
     }
 
     async fn keep_pages(self) {
+        let mut backoff = Backoff::default();
         loop {
-            let began = Instant::now();
             if let Ok(open) = self.connect(PAGES, true, CONNECT_WITHIN).await {
-                let _in_use = self.carrier.take_up(&open, PAGES, None);
+                let (_in_use, opened_at) = (self.carrier.take_up(&open, PAGES, None), Instant::now());
                 open.keep().await;
+                backoff.on_end(opened_at);
             }
-            sleep_until(began + PAGES_REST).await;
+            backoff.rest().await;
         }
     }
 
     async fn keep_slot(self, slot: Slot, wants: Arc<[Notify; SLOTS]>) {
+        let mut backoff = Backoff::default();
         loop {
             wants[slot].notified().await;
             let mut has_failed = true;
@@ -145,19 +149,38 @@ impl Dialer {
                 && let Ok(open) = self.connect(slot, false, CONNECT_WITHIN).await
             {
                 let (_in_use, mut kept) = (self.carrier.take_up(&open, slot, None), pin!(open.keep()));
+                let opened_at = Instant::now();
                 while open.take_use() {
-                    has_failed = timeout(FURTHER_RESTS, &mut kept).await.is_ok();
+                    has_failed = timeout(CLOSE_FURTHER_AFTER, &mut kept).await.is_ok();
                     if has_failed {
                         break;
                     }
                 }
+                backoff.on_end(opened_at);
             }
             if has_failed {
-                sleep(FURTHER_RESTS).await;
+                backoff.rest().await;
             }
             // A want from before the connection or during the rest is stale.
             _ = timeout(Duration::ZERO, wants[slot].notified()).await;
         }
+    }
+}
+
+/// A further slot's last rest, which doubles with each failure in a row.
+#[derive(Default)]
+struct Backoff(Duration);
+
+impl Backoff {
+    fn on_end(&mut self, opened_at: Instant) {
+        if opened_at.elapsed() >= PROVEN_AFTER {
+            self.0 = Duration::ZERO;
+        }
+    }
+
+    async fn rest(&mut self) {
+        self.0 = (2 * self.0).clamp(FURTHER_RESTS.0, FURTHER_RESTS.1);
+        sleep(self.0).await;
     }
 }
 

@@ -11,7 +11,7 @@ use std::net::{IpAddr, SocketAddr};
 use lanebreak_proto::carrier::ECHO;
 use lanebreak_udp::{Ecn, Envelope, Socket};
 
-const BYTES: usize = 10;
+pub const BYTES: usize = 10;
 
 /// Sends an echo with no DSCP or ECN, which some paths drop. A failure is as good as a loss.
 pub fn send_echo(socket: &Socket, (from, to): (Option<IpAddr>, SocketAddr), packet: &[u8]) {

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::connection::Connection;
 use crate::dialer::{CONNECT_WITHIN, Dialer, Failure, Target};
-use crate::{Carrier, Port, Seldom, echo, lock};
+use crate::{Carrier, Port, Seldom, echo, lock, spare_port};
 
 /// So many echoes are lost before the connection, and as many after. With 5% of packets lost, all are once in 100 million times.
 const ECHOES: u32 = 4;
@@ -81,7 +81,7 @@ pub fn doubt(carrier: &Arc<Carrier>, target: Target) -> Option<impl Future<Outpu
         .clone();
     drop(tasks);
     let dialer = Dialer { carrier: carrier.clone(), host, local, target };
-    Some(Task { dialer, signals, returned, has_carried: false, hurry: None }.run())
+    Some(Task { dialer, signals, returned, has_lost_echo: false, has_carried: false, hurry: None }.run())
 }
 
 struct Task {
@@ -89,6 +89,8 @@ struct Task {
     signals: Arc<Signals>,
     /// It changes with each echo that returns.
     returned: watch::Receiver<()>,
+    /// From then on, echoes leave by the spare port too.
+    has_lost_echo: bool,
     has_carried: bool,
     /// When the last connection broke, and how long it had taken to make.
     hurry: Option<(Instant, Duration)>,
@@ -112,6 +114,19 @@ enum Outcome {
 
 impl Task {
     async fn run(mut self) {
+        loop {
+            self.resolve_doubt().await;
+            // UDP may have been blocked again during the last rest, and the next doubt would be a quarter of a second in coming.
+            if timeout(Duration::ZERO, self.signals.doubts.notified()).await.is_err() {
+                return;
+            }
+            self.has_lost_echo = false;
+            self.returned.mark_unchanged();
+        }
+    }
+
+    /// Returns once UDP works, or the peer is no longer called.
+    async fn resolve_doubt(&mut self) {
         // Where the first port is blocked the second seldom is not, so it is asked only once before the connection is made.
         let is_likely = self.dialer.target.port == Port::Bulk
             && self.dialer.carrier.carries(self.dialer.target.peer, Port::Express);
@@ -238,16 +253,18 @@ impl Task {
             if timeout(apart, self.returned.changed()).await.is_ok() {
                 return true;
             }
+            self.has_lost_echo = true;
         }
         false
     }
 
     fn send_echo(&self) {
-        self.dialer.host.send_by_udp(
-            self.dialer.target.port,
-            self.dialer.target.address(),
-            &echo::request(self.signals.nonce),
-        );
+        let Dialer { carrier, host, local, target } = &self.dialer;
+        let request = echo::request(self.signals.nonce);
+        host.send_by_udp(target.port, target.address(), &request);
+        if self.has_lost_echo {
+            spare_port::send(carrier, local.ip(), target.address(), &request);
+        }
     }
 }
 

@@ -1,12 +1,16 @@
-//! The three messages by which both ends of a connection prove that they hold one key (rule C2).
+//! The messages by which both ends of a connection prove that they hold one key (rule C2).
 //!
 //! ```text
-//! offer   purpose:1 version:1 port:2 number:4 nonce:16 count:1 key_id:4 ...
-//! choice  version:1 index:1 nonce:16 trailer:16
-//! proof   trailer:16
+//! knock     purpose:1
+//! greeting  not_purpose:1 version:1
+//! offer     port:2 number:4 nonce:16 count:1 key_id:4 ...
+//! choice    index:1 nonce:16 trailer:16
+//! proof     trailer:16
 //! ```
 //!
-//! This is the three-pass mutual authentication of ISO/IEC 9798-4: each trailer signs all that was said before it. It grants no
+//! The port may be another program's, which could take any four bytes for the length of a message. So it is sent only the knock.
+//!
+//! The rest is the three-pass mutual authentication of ISO/IEC 9798-4: each trailer signs all that was said before it. It grants no
 //! right and makes no key. The packets that follow are sealed as by UDP, so it only keeps strangers from holding connections.
 
 use std::io;
@@ -55,16 +59,20 @@ pub async fn call(
     keys: &[Arc<Credential>],
 ) -> Result<(), Failure> {
     let keys = &keys[..keys.len().min(NO_KEY.into())];
-    let mut said =
-        vec![stands_for.1 as u8 + if stands_for.0 == Port::Bulk { FOR_BULK } else { FOR_EXPRESS }, VERSION];
+    let purpose = stands_for.1 as u8 + if stands_for.0 == Port::Bulk { FOR_BULK } else { FOR_EXPRESS };
+    let mut said = vec![purpose];
+    stream.write_all(&said).await?;
+    if hear(stream, &mut said).await? != greeting(purpose) {
+        return Err(Failure::Foreign);
+    }
+    let greeted = said.len();
     said.extend(port.to_be_bytes().into_iter().chain(number.get().to_be_bytes()).chain(nonce()));
     said.push(keys.len() as u8);
     said.extend(keys.iter().flat_map(|key| key.id.on_the_wire().to_be_bytes()));
-    stream.write_all(&said).await?;
+    stream.write_all(&said[greeted..]).await?;
     let key = match hear(stream, &mut said).await? {
-        [VERSION, NO_KEY] => return Err(Failure::NoKey),
-        [VERSION, index] => keys.get(usize::from(index)).ok_or(Failure::Foreign)?,
-        _ => return Err(Failure::Foreign),
+        [NO_KEY] => return Err(Failure::NoKey),
+        [index] => keys.get(usize::from(index)).ok_or(Failure::Foreign)?,
     };
     hear::<{ NONCE_BYTES + TRAILER_BYTES }>(stream, &mut said).await?;
     // A restarted server may have given our pair key's id to another caller.
@@ -86,10 +94,8 @@ pub async fn answer(
         [purpose] if usize::from(purpose ^ FOR_BULK) < SLOTS => (Port::Bulk, (purpose ^ FOR_BULK).into()),
         _ => return Err(io::ErrorKind::InvalidData.into()),
     };
-    if hear(stream, &mut said).await? != [VERSION] {
-        stream.write_all(&[VERSION, NO_KEY]).await?;
-        return Err(io::ErrorKind::Unsupported.into());
-    }
+    said.extend(greeting(said[0]));
+    stream.write_all(&said[1..]).await?;
     let mut from = peer;
     from.set_port(u16::from_be_bytes(hear(stream, &mut said).await?));
     let number = NonZeroU32::new(u32::from_be_bytes(hear(stream, &mut said).await?));
@@ -102,14 +108,19 @@ pub async fn answer(
     let keys = keys().ok_or(io::ErrorKind::NotConnected)?;
     let held = |(index, id): (u8, &[u8; 4])| Some((index, keys.of_carriers_offer(u32::from_be_bytes(*id))?));
     let Some((index, key)) = (0..NO_KEY).zip(ids.as_chunks().0).find_map(held) else {
-        return stream.write_all(&[VERSION, NO_KEY]).await.map(|()| None);
+        return stream.write_all(&[NO_KEY]).await.map(|()| None);
     };
     let offer_bytes = said.len();
-    said.extend([VERSION, index].into_iter().chain(nonce()));
+    said.extend([index].into_iter().chain(nonce()));
     said.extend(key.sign(&said));
     stream.write_all(&said[offer_bytes..]).await?;
     hear::<TRAILER_BYTES>(stream, &mut said).await?;
     if key.verify(&said) { Ok(Some((stands_for, from))) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+}
+
+/// A program that echoes what it is sent does not give it.
+fn greeting(purpose: u8) -> [u8; 2] {
+    [!purpose, VERSION]
 }
 
 /// Reads exactly so many bytes, since frames may follow them, and adds them to what has been `said`.
@@ -139,7 +150,7 @@ pub fn check_any_peer(bytes: &[u8]) {
     }
     let (keys, peer) = (Keys::from(Key::from([7; 32])), SocketAddr::from(([10, 0, 0, 1], 7400)));
     let stream = || tokio::io::join(bytes, tokio::io::sink());
-    let offer = Offer { stands_for: (Port::Express, 0), port: 1, number: NonZeroU32::MIN };
+    let offer = Offer { stands_for: (Port::Bulk, 5), port: 1, number: NonZeroU32::MIN };
     assert!(finish(call(&mut stream(), offer, &keys.for_carrier(peer))).is_err());
     assert!(!matches!(finish(answer(&mut stream(), peer, || Some(keys.clone()))), Ok(Some(_))));
 }

@@ -23,12 +23,12 @@ async fn meet(
     let ((mut caller, near), (far, mut server)) = (tokio::io::duplex(4_096), tokio::io::duplex(4_096));
     let relay = async move {
         let mut ends = [near, far];
-        for number in 0..3 {
+        for number in 0..5 {
             let mut message = Vec::with_capacity(4_096);
             _ = ends[number % 2].read_buf(&mut message).await;
             meddle(number, &mut message);
             _ = ends[1 - number % 2].write_all(&message).await;
-            if number > 0 {
+            if number > 2 {
                 _ = ends[1 - number % 2].shutdown().await;
             }
         }
@@ -66,7 +66,7 @@ async fn ends_with_no_key_in_common_are_told_so() {
 #[tokio::test(start_paused = true)]
 async fn a_change_to_any_byte_lets_no_caller_in() {
     let keys = Keys::from(key(1));
-    for (number, length) in [29, 34, 16].into_iter().enumerate() {
+    for (number, length) in [1, 2, 27, 33, 16].into_iter().enumerate() {
         for place in 0..length {
             let flip = |nth, message: &mut Vec<u8>| {
                 if nth == number {
@@ -76,7 +76,7 @@ async fn a_change_to_any_byte_lets_no_caller_in() {
             };
             let (called, answered) = meet(&keys, &keys, flip).await;
             assert!(
-                !matches!(answered, Ok(Some(_))) && (number == 2 || called.is_err()),
+                !matches!(answered, Ok(Some(_))) && (number == 4 || called.is_err()),
                 "{number}, {place}"
             );
         }
@@ -88,6 +88,6 @@ async fn a_recorded_handshake_passes_at_neither_end() {
     // That is the key of `check_any_peer`.
     let (keys, mut recorded) = (Keys::from(key(7)), Vec::new());
     meet(&keys, &keys, |_, message| recorded.push(message.clone())).await.0.unwrap();
-    check_any_peer(&[&recorded[0][..], &recorded[2]].concat());
-    check_any_peer(&recorded[1]);
+    check_any_peer(&[&recorded[0][..], &recorded[2], &recorded[4]].concat());
+    check_any_peer(&[&recorded[1][..], &recorded[3]].concat());
 }

@@ -6,7 +6,7 @@
 //! | Module | Owns |
 //! |---|---|
 //! | `listener`, `strangers` | The TCP port, which TLS shares, and what failed handshakes may cost |
-//! | `echo`, `unanswered` | Whether UDP reaches a port, and which bulk ports to ask |
+//! | `echo`, `spare_port`, `unanswered` | Whether UDP reaches a port by any flow, and which bulk ports to ask |
 //! | `fallback` | When a caller connects, and when it returns to UDP |
 //! | `dialer` | A caller's connections to one port |
 //! | `handshake` | The proof that both ends of a connection hold a key |
@@ -22,6 +22,7 @@ mod frames;
 mod handshake;
 mod inlet;
 mod listener;
+mod spare_port;
 mod strangers;
 mod thread;
 mod unanswered;
@@ -49,6 +50,7 @@ use self::fallback::Fallbacks;
 pub use self::frames::{Frame, Frames};
 pub use self::inlet::Inlet;
 pub use self::listener::{Listener, connect, listen};
+use self::spare_port::SparePort;
 use self::thread::Thread;
 use self::unanswered::Unanswered;
 
@@ -107,6 +109,7 @@ pub struct Carrier {
     host: OnceLock<(Arc<dyn Host>, SocketAddr)>,
     falls_back: AtomicBool,
     fallbacks: Fallbacks,
+    spare_port: SparePort,
     turns: Turns,
     unanswered: Unanswered,
     /// What waits for room in all connections together.
@@ -161,7 +164,7 @@ impl Carrier {
         let to = SocketAddr::new(local.ip().to_canonical(), local.port());
         let open = Connection::open(
             stream,
-            End::Server,
+            (End::Server, slot),
             Addresses { from: port.of(from), to: port.of(to) },
             inlet,
             &self.backlog_bytes,

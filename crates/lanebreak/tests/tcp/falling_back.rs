@@ -89,20 +89,62 @@ fn pages_go_by_a_connection_of_their_own() {
     });
 }
 
+/// The caller's ports in its established connections.
+fn ports() -> Vec<String> {
+    let listing = Command::new("ss").args(["-tnH", "dport", "=", ":7400"]).output().unwrap().stdout;
+    let listing = String::from_utf8(listing).unwrap();
+    let open = listing.lines().filter(|line| line.starts_with("ESTAB"));
+    open.filter_map(|line| Some(line.split_once("127.0.0.3:")?.1.split_once(' ')?.0.to_owned())).collect()
+}
+
+/// The caller's port in the connection by which the server has sent the most.
+fn busiest_port() -> Option<String> {
+    let listing = Command::new("ss").args(["-tinHO", "sport", "=", ":7400"]).output().unwrap().stdout;
+    let sent_to = |line: &str| {
+        let after = |label| line.split_once(label)?.1.split_whitespace().next();
+        Some((after("bytes_sent:")?.parse::<u64>().ok()?, after("127.0.0.3:")?.to_owned()))
+    };
+    String::from_utf8(listing).unwrap().lines().filter_map(sent_to).max().map(|(_, port)| port)
+}
+
+#[test]
+fn a_connection_for_pages_that_is_dropped_in_silence_is_replaced() {
+    in_own_network(|| {
+        block(&[ALL_UDP]);
+        let (_server, caller) = pair();
+        let pull = || (0..20).filter(|_| caller.call(SERVER, "page", "").wait().is_ok()).count() == 20;
+        eventually(|| pull() && caller.stats().counters.pages_received > 200);
+        let (earlier, dropped) = (ports(), busiest_port().unwrap());
+        block(&[ALL_UDP, &format!("tcp sport {dropped}"), &format!("tcp dport {dropped}")]);
+        // The server gives it up first, and the pages go by the connection of the short calls.
+        eventually(|| pull() && busiest_port().is_some_and(|port| port != dropped));
+        eventually(|| {
+            let now = ports();
+            !now.contains(&dropped) && now.iter().any(|port| !earlier.contains(port))
+        });
+        eventually(pull);
+    });
+}
+
+#[test]
+fn a_caller_whose_first_flows_are_dead_leaves_tcp_once_other_flows_pass() {
+    in_own_network(|| {
+        block(&[ALL_UDP]);
+        let (_server, caller) = pair();
+        assert_served(&caller);
+        assert_eq!(by_tcp(&caller), [true; 2]);
+        block(&["udp sport { 7500, 7501 }", "udp dport { 7500, 7501 }"]);
+        eventually(|| by_tcp(&caller) == [false; 2]);
+        assert_served(&caller);
+    });
+}
+
 #[test]
 fn a_firewall_that_forgets_its_flows_has_both_lanes_connect_again_when_one_finds_out() {
     in_own_network(|| {
         block(&[ALL_UDP]);
         let (_server, caller) = pair();
         assert_served(&caller);
-        let ports = || {
-            let listing = Command::new("ss").args(["-tnH", "dport", "=", ":7400"]).output().unwrap().stdout;
-            let listing = String::from_utf8(listing).unwrap();
-            let open = listing.lines().filter(|line| line.starts_with("ESTAB"));
-            Vec::from_iter(
-                open.filter_map(|line| Some(line.split_once("127.0.0.3:")?.1.split_once(' ')?.0.to_owned())),
-            )
-        };
         let forgotten = ports();
         block(&[ALL_UDP, &format!("tcp sport {{ {} }}", forgotten.join(", "))]);
         eventually(|| call(&caller, 100).is_ok());

@@ -43,22 +43,24 @@ fn a_server_whose_handlers_are_far_behind_is_not_left_on_tcp() {
 }
 
 #[test]
-fn another_program_at_the_port_gets_no_packet_whether_it_echoes_or_is_silent() {
+fn another_program_at_the_port_gets_one_byte_whether_it_echoes_greets_or_is_silent() {
     in_own_network(|| {
         let (listener, caller) = (TcpListener::bind(SERVER).unwrap(), builder().bind(CALLER).unwrap());
         let other = thread::spawn(move || {
-            let mut offer = [0; 29];
-            let (mut echoing, _) = listener.accept().unwrap();
-            echoing.read_exact(&mut offer).and_then(|()| echoing.write_all(&offer.repeat(2))).unwrap();
-            let (mut silent, mut said) = (listener.accept().unwrap().0, Vec::new());
-            silent.read_to_end(&mut said).unwrap();
-            (said.len(), echoing.read(&mut offer).unwrap_or(0))
+            let replies: [fn(u8) -> Vec<u8>; 3] =
+                [|byte| vec![byte; 64], |_| b"220 ready\r\n".into(), |_| vec![]];
+            replies.map(|reply| {
+                let (mut stream, mut said) = (listener.accept().unwrap().0, vec![0]);
+                stream.read_exact(&mut said).and_then(|()| stream.write_all(&reply(said[0]))).unwrap();
+                _ = stream.read_to_end(&mut said);
+                said.len()
+            })
         });
         while !other.is_finished() {
             assert_eq!(call(&caller, 100).unwrap_err().failure, Failure::NotExecuted(Refusal::Unreachable));
             thread::sleep(Duration::from_millis(10));
         }
-        assert_eq!(other.join().unwrap(), (29, 0));
+        assert_eq!(other.join().unwrap(), [1; 3]);
     });
 }
 
