@@ -66,7 +66,7 @@ class Trial:
             command = self.network.caller.command(*LANEBREAK, "cp", *ends)
             ran = subprocess.run(command, capture_output=True, text=True, timeout=FILE_SECONDS)
             assert ran.returncode or filecmp.cmp("served/file", made, shallow=False), "wrong bytes"
-            return [ran.stderr] if ran.returncode else []
+            return [f"exit status {ran.returncode}: {ran.stderr}"] if ran.returncode else []
 
         self.compare("a push" if push else "a pull", work, event)
 

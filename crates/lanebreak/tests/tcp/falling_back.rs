@@ -97,14 +97,12 @@ fn ports() -> Vec<String> {
     open.filter_map(|line| Some(line.split_once("127.0.0.3:")?.1.split_once(' ')?.0.to_owned())).collect()
 }
 
-/// The caller's port in the connection by which the server has sent the most.
-fn busiest_port() -> Option<String> {
+/// The caller's port in each connection that the server has, and that has brought it nothing but the 44 bytes of a handshake.
+fn ports_that_only_receive() -> Vec<String> {
     let listing = Command::new("ss").args(["-tinHO", "sport", "=", ":7400"]).output().unwrap().stdout;
-    let sent_to = |line: &str| {
-        let after = |label| line.split_once(label)?.1.split_whitespace().next();
-        Some((after("bytes_sent:")?.parse::<u64>().ok()?, after("127.0.0.3:")?.to_owned()))
-    };
-    String::from_utf8(listing).unwrap().lines().filter_map(sent_to).max().map(|(_, port)| port)
+    let listing = String::from_utf8(listing).unwrap();
+    let quiet = listing.lines().filter(|line| line.contains(" bytes_received:44 "));
+    quiet.filter_map(|line| Some(line.split_once("127.0.0.3:")?.1.split_once(' ')?.0.to_owned())).collect()
 }
 
 #[test]
@@ -112,17 +110,16 @@ fn a_connection_for_pages_that_is_dropped_in_silence_is_replaced() {
     in_own_network(|| {
         block(&[ALL_UDP]);
         let (_server, caller) = pair();
-        let pull = || (0..20).filter(|_| caller.call(SERVER, "page", "").wait().is_ok()).count() == 20;
-        eventually(|| pull() && caller.stats().counters.pages_received > 200);
-        let (earlier, dropped) = (ports(), busiest_port().unwrap());
+        eventually(|| call(&caller, 100).is_ok());
+        eventually(|| ports_that_only_receive().len() == 1);
+        let dropped = ports_that_only_receive().remove(0);
         block(&[ALL_UDP, &format!("tcp sport {dropped}"), &format!("tcp dport {dropped}")]);
-        // The server gives it up first, and the pages go by the connection of the short calls.
-        eventually(|| pull() && busiest_port().is_some_and(|port| port != dropped));
-        eventually(|| {
-            let now = ports();
-            !now.contains(&dropped) && now.iter().any(|port| !earlier.contains(port))
-        });
-        eventually(pull);
+        let pull = || caller.call(SERVER, "page", "").wait().is_ok();
+        // The server gives it up when a page gets no acknowledgement, and the caller when a keepalive gets none.
+        eventually(|| pull() && !ports_that_only_receive().contains(&dropped));
+        eventually(|| !ports().contains(&dropped) && !ports_that_only_receive().is_empty());
+        let before = caller.stats().counters.pages_received;
+        eventually(|| pull() && caller.stats().counters.pages_received > before);
     });
 }
 
