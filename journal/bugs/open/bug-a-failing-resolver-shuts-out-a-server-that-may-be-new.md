@@ -4,7 +4,7 @@ Found as: the price of [never calling a stranger](../fixed/bug-a-failing-resolve
 
 Kind: Restarts, failover and the rest
 
-Users see: While DNS is down, calls by name or through a service end *not executed* if their server has restarted since the last good answer. So do a caller's first calls to a server that it reaches at an alias. While DNS is slow, these calls wait.
+Users see: While DNS fails, calls by name or through a service end *not executed* if their server has restarted since the last good answer. So do a caller's first calls to a server behind address translation, or at an address that its host got after the server started. While DNS is slow, such calls wait.
 
 ## How it showed
 
