@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::hosts::Hosts;
+use super::hosts::{Hosts, Record};
 use super::world::{MS, SECOND};
 use crate::{Failure, NewCall, Refusal, Time};
 
@@ -243,4 +243,20 @@ fn closing_ends_the_calls_that_wait() {
     hosts.run(MS);
     assert!(hosts.records.iter().all(|call| call.ended.is_some()));
     assert!(matches!(hosts.records.last().unwrap().ended, Some((_, Err(Failure::NotExecuted(_))))));
+}
+
+#[test]
+fn calls_to_dead_peers_do_not_fill_the_shared_gate() {
+    let (mut hosts, servers) = (Hosts::new(19), Vec::from_iter(1..19));
+    hosts.network = Box::new(|now, to| (to <= 12 || now < Time(0) + 2 * SECOND).then_some(MS));
+    // The servers fall a little behind, so the shared gate has a limit as a third of them die.
+    for (burns, seconds) in [(0, 1), (12, 1), (0, 3)] {
+        hosts.all.iter_mut().for_each(|host| host.burns = burns * MS);
+        hosts.load(seconds * SECOND, &[(0..1, 100.0, &servers)]);
+    }
+    hosts.finish();
+    for Record { issued, ended, .. } in hosts.records.chunks(18).flat_map(|step| &step[..12]) {
+        assert!(matches!(ended, Some((at, Ok(_))) if *at < *issued + 200 * MS), "{issued:?} {ended:?}");
+    }
+    hosts.assert_nothing_is_left();
 }
