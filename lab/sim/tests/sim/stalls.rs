@@ -136,6 +136,16 @@ fn large_heads_that_are_only_queued_at_a_busy_port_are_not_sent_again() {
     });
 }
 
+/// Operators read `retransmits` as loss.
+#[test]
+fn the_polls_of_responses_that_wait_their_turn_count_as_no_retransmissions() {
+    let mut workload = Workload::new(Topology::new(1, 51, 1.0, 1.0));
+    workload.trace.extend((1..=50).map(|host| Row::new(0, Host(0), Host(host), 100, 2_000_000)));
+    let counters = run_without_stalls(&workload, 1).counters;
+    assert!(counters.details["probes_sent"] > 250, "{counters:?}");
+    assert_eq!((counters.switch_drops, counters.details["retransmits"]), (0, 0));
+}
+
 /// Rules G7 and G9. The link needs 1.55 s for these, so there is no time for chunks that are sent twice.
 #[test]
 fn one_sender_serves_hundreds_of_receivers_in_time() {
