@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -282,6 +283,36 @@ func TestAServiceMovesCallsOffAMemberThatDrains(t *testing.T) {
 	} {
 		if names := ask(peer); names != strings.Repeat("b", 64) {
 			t.Error(i, names)
+		}
+	}
+}
+
+func TestChangesFollowAServiceUntilTheContextEndsOrTheEndpointCloses(t *testing.T) {
+	lists := [][]string{{}, {"127.0.0.1:7400", "127.0.0.1:7402"}, {"127.0.0.1:7402"}, {}}
+	for _, closes := range []bool{false, true} {
+		endpoint, _ := open(t, nil)
+		service, err := NewService("127.0.0.1:7400")
+		matches(t, err, nil)
+		matches(t, service.SetMembers(lists[0]), nil)
+		ctx, cancel := context.WithCancel(t.Context())
+		var seen [][]string
+		for members := range endpoint.Changes(ctx, service) {
+			seen = append(seen, members)
+			count := len(seen)
+			// The loop is waiting by then, unless the machine is busy.
+			time.AfterFunc(10*time.Millisecond, func() {
+				if count < len(lists) {
+					_ = service.SetMembers(lists[count])
+				} else if closes {
+					_ = endpoint.Close()
+				} else {
+					cancel()
+				}
+			})
+		}
+		cancel()
+		if !slices.EqualFunc(seen, lists, slices.Equal) {
+			t.Errorf("with a close %v: %q", closes, seen)
 		}
 	}
 }

@@ -3,7 +3,13 @@ package lanebreak
 // #include <lanebreak.h>
 import "C"
 
-import "runtime"
+import (
+	"context"
+	"iter"
+	"runtime"
+	"strings"
+	"time"
+)
 
 // A Peer says whom a call is for. [At] makes one, and so do the methods of a [Service].
 type Peer struct {
@@ -92,6 +98,39 @@ func (s *Service) SetMembers(members []string) error {
 		return args.err
 	}
 	return takeError(C.lb_service_set_members(s.handle, first(texts), C.size_t(len(texts))))
+}
+
+// Changes yields a service's members as they are now, and then again whenever they have changed. A reader that is late gets only the
+// latest list. It ends with the context, or when the endpoint closes.
+func (e *Endpoint) Changes(ctx context.Context, service *Service) iter.Seq[[]string] {
+	return func(yield func([]string) bool) {
+		// No list is written so, not even an empty one.
+		members, isFollowed := ",", true
+		for {
+			members, isFollowed = e.nextMembers(ctx, service, members)
+			if !isFollowed || !yield(strings.FieldsFunc(members, func(r rune) bool { return r == ',' })) {
+				return
+			}
+		}
+	}
+}
+
+func (e *Endpoint) nextMembers(ctx context.Context, service *Service, known string) (members string, ok bool) {
+	var args arguments
+	defer args.Unpin()
+	result, completed := new(C.lb_result), make(chan struct{})
+	args.Pin(service)
+	args.Pin(result)
+	token, err := e.submit(func() { close(completed) }, func(token C.uint64_t) *C.lb_error {
+		return C.lb_service_watch(service.handle, e.handle, args.bytes([]byte(known)), result, token)
+	})
+	if err != nil {
+		return "", false
+	}
+	defer context.AfterFunc(ctx, func() { e.cancel(token) })()
+	<-completed
+	defer C.lb_results_free(result, 1)
+	return string(clone(result.response, time.Time{})), result.error == nil && ctx.Err() == nil
 }
 
 // ReportDraining has the service behind peer, if there is one, avoid a result's Member for a tenth of a second. It is for a

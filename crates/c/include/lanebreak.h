@@ -408,6 +408,15 @@ lb_error *lb_service_open(const char *members, lb_service **service);
 // Replaces the members of a service that was made from a list. Only the keys of those that come or go move.
 lb_error *lb_service_set_members(const lb_service *service, const char *const *members, size_t count);
 
+// Completes with `token` once a service's members differ from `known`, which may be at once. The response in `result` then has
+// them, with commas between them. To follow a service, begin with no bytes and then pass each response on: no change is missed,
+// though several may come as one. The result has an error only after lb_cancel or lb_close.
+lb_error *lb_service_watch(const lb_service *service,
+                           const lb_endpoint *endpoint,
+                           lb_bytes known,
+                           lb_result *result,
+                           uint64_t token);
+
 // Tells a service that the member at `address`, a result's peer, is draining. It is for a protocol whose servers say so in a
 // response. Calls avoid that member for a tenth of a second, and then until it answers a ping.
 lb_error *lb_service_report_draining(const lb_service *service,

@@ -2,12 +2,15 @@
 
 use std::ffi::c_char;
 use std::mem::MaybeUninit;
+use std::sync::atomic::Ordering::Acquire;
 
 use lanebreak::{CallError, Failure, Refusal, Service};
+use lanebreak_completion::{Loans, Operation};
 
-use crate::arguments::{array, required, text};
-use crate::endpoint::{Owner, lb_endpoint};
-use crate::error::{guard, invalid, lb_error, setup};
+use crate::arguments::{array, lb_bytes, required, text};
+use crate::calls::{Results, lb_result};
+use crate::endpoint::{Event, Owner, lb_endpoint};
+use crate::error::{self, guard, invalid, lb_error, setup};
 use crate::threads::open_aside;
 
 /// A set of servers that are called as one.
@@ -45,6 +48,42 @@ pub unsafe extern "C" fn lb_service_set_members(
         // SAFETY: the caller's pointers are null or valid.
         let members = unsafe { (*array(members, count, "members")?).iter().map(|&it| text(it, "a member")) };
         service.set_members(members.collect::<Result<Vec<_>, _>>()?).map_err(setup)
+    })
+}
+
+/// Completes with `token` once a service's members differ from `known`, which may be at once. The response in `result` then has
+/// them, with commas between them. To follow a service, begin with no bytes and then pass each response on: no change is missed,
+/// though several may come as one. The result has an error only after lb_cancel or lb_close.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lb_service_watch(
+    service: Option<&lb_service>,
+    endpoint: Option<&lb_endpoint>,
+    known: lb_bytes,
+    result: *mut lb_result,
+    token: u64,
+) -> Option<Box<lb_error>> {
+    guard(|| {
+        let (lb_service { service, owner }, this) =
+            (required(service, "service")?, lb_endpoint::checked(endpoint)?);
+        owner.check()?;
+        // SAFETY: the caller's pointer is null or valid.
+        let (known, result) = (unsafe { known.slice("known") }?.to_vec(), array(result, 1, "result")?);
+        if this.is_closed.load(Acquire) {
+            return Err(error::closed());
+        }
+        // SAFETY: the caller lends the result until the operation completes, by when its work has been dropped.
+        let (mut result, mut changes) = (unsafe { Results::new(result) }, service.changes());
+        let work = async move {
+            loop {
+                let members = changes.next().await.join(",");
+                if members.as_bytes() != known {
+                    result.push(lb_result::of(members.into(), None));
+                    return Event::Done;
+                }
+            }
+        };
+        this.queue.submit(token, Operation::new(Loans::default(), work));
+        Ok(())
     })
 }
 

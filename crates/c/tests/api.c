@@ -211,6 +211,27 @@ static void freeing_an_endpoint_writes_its_results_and_spares_its_requests(void)
     lb_results_free(&result, 1);
 }
 
+static void a_watch_ends_at_a_change_of_members_or_when_it_is_cancelled(void) {
+    lb_service *service;
+    lb_result first, second, third;
+    OK(lb_service_open("127.0.0.1:7400", &service));
+    OK(lb_service_watch(service, client, (lb_bytes){0}, &first, 1));
+    completes(client, 1);
+    assert(is(first.response, "127.0.0.1:7400"));
+    OK(lb_service_watch(service, client, first.response, &second, 2));
+    lb_results_free(&first, 1);
+    OK(lb_service_set_members(service, (const char *[]){"127.0.0.1:7400", "127.0.0.1:7402"}, 2));
+    completes(client, 2);
+    assert(is(second.response, "127.0.0.1:7400,127.0.0.1:7402"));
+    OK(lb_service_watch(service, client, second.response, &third, 3));
+    lb_results_free(&second, 1);
+    lb_service_free(service);
+    OK(lb_cancel(client, 3));
+    completes(client, 3);
+    assert(third.error->kind == LB_KIND_CANCELLED);
+    lb_results_free(&third, 1);
+}
+
 static void a_service_places_keys_and_follows_its_members(void) {
     lb_endpoint *members[] = {server, open_endpoint()};
     const char *names[] = {lb_address(members[0]), lb_address(members[1])};
@@ -303,6 +324,7 @@ static void every_function_refuses_what_it_cannot_use(void) {
     INVALID(lb_service_open(NULL, &service));
     FAILS(lb_service_open("no port", &service), LB_KIND_SETUP);
     INVALID(lb_service_set_members(NULL, NULL, 0));
+    INVALID(lb_service_watch(NULL, client, call.request, NULL, 1));
     INVALID(lb_service_report_draining(NULL, client, call.peer));
     lb_service_free(NULL);
     lb_results_free(NULL, 1);
@@ -760,6 +782,7 @@ int main(void) {
         a_drain_refuses_new_calls_and_waits_for_the_others,
         freeing_an_endpoint_writes_its_results_and_spares_its_requests,
         a_service_places_keys_and_follows_its_members,
+        a_watch_ends_at_a_change_of_members_or_when_it_is_cancelled,
         a_bad_call_stops_its_step_before_any_has_left,
         every_function_refuses_what_it_cannot_use,
         a_child_of_fork_is_refused_and_harms_nothing,
