@@ -290,7 +290,7 @@ func TestAServiceMovesCallsOffAMemberThatDrains(t *testing.T) {
 func TestChangesFollowAServiceUntilTheContextEndsOrTheEndpointCloses(t *testing.T) {
 	lists := [][]string{{}, {"127.0.0.1:7400", "127.0.0.1:7402"}, {"127.0.0.1:7402"}, {}}
 	for _, closes := range []bool{false, true} {
-		endpoint, _ := open(t, nil)
+		endpoint, _ := open(t, echo)
 		service, err := NewService("127.0.0.1:7400")
 		matches(t, err, nil)
 		matches(t, service.SetMembers(lists[0]), nil)

@@ -2,15 +2,15 @@
 
 use std::ffi::c_char;
 use std::mem::MaybeUninit;
-use std::sync::atomic::Ordering::Acquire;
 
 use lanebreak::{CallError, Failure, Refusal, Service};
 use lanebreak_completion::{Loans, Operation};
+use tokio::task::JoinSet;
 
 use crate::arguments::{array, lb_bytes, required, text};
 use crate::calls::{Results, lb_result};
 use crate::endpoint::{Event, Owner, lb_endpoint};
-use crate::error::{self, guard, invalid, lb_error, setup};
+use crate::error::{guard, invalid, lb_error, setup};
 use crate::threads::open_aside;
 
 /// A set of servers that are called as one.
@@ -68,19 +68,24 @@ pub unsafe extern "C" fn lb_service_watch(
         owner.check()?;
         // SAFETY: the caller's pointer is null or valid.
         let (known, result) = (unsafe { known.slice("known") }?.to_vec(), array(result, 1, "result")?);
-        if this.is_closed.load(Acquire) {
-            return Err(error::closed());
-        }
-        // SAFETY: the caller lends the result until the operation completes, by when its work has been dropped.
-        let (mut result, mut changes) = (unsafe { Results::new(result) }, service.changes());
-        let work = async move {
+        // As a task of the runtime, it ends when the endpoint closes.
+        let (mut changes, mut task) = (service.changes(), JoinSet::new());
+        let changed = async move {
             loop {
                 let members = changes.next().await.join(",");
                 if members.as_bytes() != known {
-                    result.push(lb_result::of(members.into(), None));
-                    return Event::Done;
+                    return members;
                 }
             }
+        };
+        task.spawn_on(changed, &this.runtime.handle()?);
+        // SAFETY: the caller lends the result until the operation completes, by when its work has been dropped.
+        let mut result = unsafe { Results::new(result) };
+        let work = async move {
+            if let Some(Ok(members)) = task.join_next().await {
+                result.push(lb_result::of(members.into(), None));
+            }
+            Event::Done
         };
         this.queue.submit(token, Operation::new(Loans::default(), work));
         Ok(())
