@@ -16,8 +16,8 @@ from collections import Counter
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-# A scene that takes this much longer than was asked has hung.
-SCENE_SECONDS = 150
+# A scene that takes this much longer than was asked has hung. The longest, `histories`, takes nearly 200 s.
+SCENE_SECONDS = 240
 
 
 def play(part, scene, out, seed, seconds):
