@@ -138,6 +138,9 @@ impl<T> Caller<T> {
         handshake.stage = if is_needed { Stage::Overdue } else { Stage::Dormant };
         if is_missed {
             self.report_timeout(now, key, sent_at);
+            if hellos > 1 && now >= began + super::monitor::TICK + self.socket_wait {
+                self.peers.monitor().on_ignored(address);
+            }
         }
         if !is_needed {
             let ends_at = Some(sent_at + MAX_TIMEOUT).filter(|&at| now < at);

@@ -192,9 +192,16 @@ impl Monitor {
         }
     }
 
-    /// At each tick, has `on_silence` told of every peer that is silent and has just been tried. It runs under the monitor's lock.
+    /// Has `on_silence` told of every peer that leaves tries unanswered for a [`TICK`], about as often as it is tried. It runs under
+    /// the lane's locks.
     pub fn report_silence(&self, on_silence: impl Fn(SocketAddr) + Send + Sync + 'static) {
         self.on_silence.get_or_init(|| Box::new(on_silence));
+    }
+
+    /// Takes a bundle or a handshake whose tries have been ignored for a [`TICK`]. Where only the way to `peer` is blocked, its own
+    /// calls and its late answers still arrive, so it need not count as silent.
+    pub(super) fn on_ignored(&self, peer: SocketAddr) {
+        self.on_silence.get().inspect(|report| report(peer));
     }
 
     /// For how long `peer` has been tried in vain. It is zero for one that answers, or that nobody has tried.
@@ -280,7 +287,7 @@ impl Monitor {
         let (mut due, mut probes, mut latest_host) = (Vec::new(), Vec::new(), None);
         for (name, port) in ports.iter_mut() {
             if self.judge(now, port).length >= TICK && now < port.silence.tried_at + RECENT / 2 {
-                self.on_silence.get().inspect(|report| report(port.callee.address));
+                self.on_ignored(port.callee.address);
             }
             let gap = if port.is_suspect { TICK } else { EARLY_PROBE_GAP };
             if now >= port.silence.tried_at + gap && (port.is_suspect || !is_congested) {

@@ -21,6 +21,9 @@ impl<T> Caller<T> {
             && !flight.polls()
             && now >= flight.probe_at(&self.rto, link, bundle.class)
         {
+            if flight.is_silent() && now >= flight.left_at + TICK + self.socket_wait + 2 * link.stated_wait {
+                self.peers.monitor().on_ignored(self.peers.all[bundle.peer].address);
+            }
             self.report_timeout(now, bundle.peer, flight.active_at);
         }
     }

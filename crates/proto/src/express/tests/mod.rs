@@ -9,6 +9,8 @@ mod bounds;
 #[cfg(test)]
 mod calls;
 #[cfg(test)]
+mod doubts;
+#[cfg(test)]
 mod endings;
 #[cfg(test)]
 mod fleet;
