@@ -39,17 +39,6 @@ impl Poller {
         };
     }
 
-    /// The same for a descriptor that is itself an epoll. Adding one takes a lock that all of the host's processes share, so it is added
-    /// once, and then only asks for no events while it is not watched. A socket would still report its errors.
-    pub fn watch_epoll(&self, descriptor: BorrowedFd<'_>, index: usize, is_watched: bool) {
-        let events = if is_watched { EventFlags::IN } else { EventFlags::empty() };
-        if epoll::modify(&self.epoll, descriptor, EventData::new_u64(1 << index), events).is_err()
-            && is_watched
-        {
-            self.watch(descriptor, index, true);
-        }
-    }
-
     /// Sleeps, if it `may_sleep`, until something happens. Returns a bit for each port that is readable, or `None` if nothing has happened.
     pub fn wait(&self, may_sleep: bool) -> Option<u64> {
         let (mut events, at_once) = ([MaybeUninit::uninit(); MAX_EVENTS], Timespec::default());

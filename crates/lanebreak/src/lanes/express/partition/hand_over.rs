@@ -1,13 +1,12 @@
 //! How a thread that leaves a partition makes sure that another will come: by the timer, by the lease, or by a call for help.
 
-use std::os::fd::AsFd;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use lanebreak_proto::Time;
 use lanebreak_proto::reading::{self, Input};
 
-use super::{DRIVE_TIME, Descriptors, Partition};
+use super::{DRIVE_TIME, Partition};
 use crate::lanes::express::poller::Poller;
 
 /// A background thread that has not come after this long has stopped, and does not only lack a core.
@@ -66,10 +65,8 @@ impl Partition {
     }
 
     pub fn watch_with(&self, poller: &Poller, is_watched: bool) {
-        if let Some(Descriptors(socket, alarm, others)) = self.shared().descriptors() {
-            poller.watch(socket.as_fd(), self.index, is_watched);
-            poller.watch(alarm.as_fd(), self.index, is_watched);
-            others.inspect(|others| poller.watch_epoll(others.as_fd(), self.index, is_watched));
+        if let Some(descriptors) = self.shared().descriptors() {
+            descriptors.iter().for_each(|descriptor| poller.watch(descriptor, self.index, is_watched));
         }
     }
 
