@@ -77,7 +77,9 @@ class Run:
         """Moves each server's times onto the caller's clock, as NTP does: its quickest ways out and back are alike."""
         for server in {server for step in self.steps for server in step.shares}:
             steps = [step for step in self.steps if server in step.shares and step.ended < NEVER]
-            out = min(step.shares[server].handled - step.issued for step in steps)
-            back = min(step.ended - step.shares[server].handled for step in steps)
+            # A clock that is behind reads zero until the trace has begun there.
+            timed = [step for step in steps if step.shares[server].handled > 0]
+            out = min((step.shares[server].handled - step.issued for step in timed), default=0)
+            back = min((step.ended - step.shares[server].handled for step in timed), default=0)
             for step in steps:
                 step.shares[server].handled -= (out - back) // 2
