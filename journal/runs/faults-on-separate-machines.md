@@ -3,3 +3,6 @@
 **The question.** [On 256 VMs](256-machines.md#faults) the last release ended calls late, and failed thousands between healthy hosts when a third were frozen or cut off.
 One machine has not shown that. Why did it happen, and does the new lane do it too? One machine cannot say, since its hosts share one speed and one hypervisor.
 We begin with 51 VMs, and add more only if bcfcbf23 does not fail there.
+
+**Two more questions** came of the first 51. Do calls still end late where the tunnel has a core of its own (51 VMs of two cores)?
+And does the mend hold among 200, where the retry budget takes longer to find 67 peers silent?
