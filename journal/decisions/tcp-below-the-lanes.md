@@ -103,7 +103,7 @@ Tests are in `crates/lanebreak/tests`. The audit ran on four shared cores, so it
 | Every answer arrives behind a firewall, the first in under a second. The log and `doctor` say so | Two namespaces, with all UDP and then only port P+1 blocked: 8 calls of 8. The first took 0.32 s, and the first long one 0.09 s, or 0.35 s |
 | A return to UDP, with no call run twice, and a gauge | `tcp/falling_back.rs` |
 | No storm of connections at a dead or overloaded peer | `tcp/strangers.rs`, with one caller. **Not measured with a fleet** |
-| The audit, while UDP is blocked and unblocked at random | AUDIT |
+| The audit, while UDP is blocked and unblocked at random | `tls_firewall` at seeds 1 and 2, `firewall` at seed 2 and `no_udp` at seed 1: 242,863 calls and 755 streams through 99 blocks of UDP, 16 kills, 25 cuts, 15 pauses and 8 drains. Every rule held, Moves included. That build had the nested epoll's change |
 | The parsers are fuzzed | `tcp`: 16.1 million inputs in 7 minutes. `certificates`: 4.5 million more in 5. Neither found anything. Both ran with debug assertions and no sanitizer |
 | A quiet step at 1.3 times TCP's | **Missed: 1.23 to 1.52**, as above |
 | Shards at 0.7 of TLS's rate | Met, as above. Not measured again with the knock |

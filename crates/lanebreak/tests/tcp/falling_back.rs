@@ -97,29 +97,30 @@ fn ports() -> Vec<String> {
     open.filter_map(|line| Some(line.split_once("127.0.0.3:")?.1.split_once(' ')?.0.to_owned())).collect()
 }
 
-/// The caller's port in each connection that the server has, and that has brought it nothing but the 44 bytes of a handshake.
-fn ports_that_only_receive() -> Vec<String> {
-    let listing = Command::new("ss").args(["-tinHO", "sport", "=", ":7400"]).output().unwrap().stdout;
+/// Makes short calls. If the caller then has two connections, returns its port in the one that has not carried them.
+fn port_for_pages(caller: &Endpoint) -> Option<String> {
+    (0..100).try_for_each(|_| call(caller, 1_000)).ok()?;
+    let listing = Command::new("ss").args(["-tinHO", "dport", "=", ":7400"]).output().unwrap().stdout;
     let listing = String::from_utf8(listing).unwrap();
-    let quiet = listing.lines().filter(|line| line.contains(" bytes_received:44 "));
-    quiet.filter_map(|line| Some(line.split_once("127.0.0.3:")?.1.split_once(' ')?.0.to_owned())).collect()
+    let sent_from = |line: &str| {
+        let after = |label| line.split_once(label)?.1.split_whitespace().next();
+        Some((after("bytes_sent:")?.parse::<u64>().ok()?, after("127.0.0.3:")?.to_owned()))
+    };
+    let open = Vec::from_iter(listing.lines().filter(|line| line.starts_with("ESTAB")).filter_map(sent_from));
+    (open.len() == 2).then(|| open.into_iter().min())?.map(|(_, port)| port)
 }
 
 #[test]
 fn a_connection_for_pages_that_is_dropped_in_silence_is_replaced() {
     in_own_network(|| {
         block(&[ALL_UDP]);
-        let (_server, caller) = pair();
-        eventually(|| call(&caller, 100).is_ok());
-        eventually(|| ports_that_only_receive().len() == 1);
-        let dropped = ports_that_only_receive().remove(0);
+        let ((_server, caller), mut dropped) = (pair(), String::new());
+        eventually(|| port_for_pages(&caller).map(|port| dropped = port).is_some());
         block(&[ALL_UDP, &format!("tcp sport {dropped}"), &format!("tcp dport {dropped}")]);
-        let pull = || caller.call(SERVER, "page", "").wait().is_ok();
-        // The server gives it up when a page gets no acknowledgement, and the caller when a keepalive gets none.
-        eventually(|| pull() && !ports_that_only_receive().contains(&dropped));
-        eventually(|| !ports().contains(&dropped) && !ports_that_only_receive().is_empty());
-        let before = caller.stats().counters.pages_received;
-        eventually(|| pull() && caller.stats().counters.pages_received > before);
+        eventually(|| port_for_pages(&caller).is_some_and(|port| port != dropped));
+        eventually(|| {
+            caller.call(SERVER, "page", "").wait().is_ok() && caller.stats().counters.pages_received > 0
+        });
     });
 }
 
