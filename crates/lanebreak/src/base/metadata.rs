@@ -1,5 +1,5 @@
 //! Metadata travels in an envelope: an ordinary call to [`ENVELOPE`], whose request begins with the true method. So the
-//! protocol knows nothing of it, and a call without metadata pays nothing for it.
+//! wire knows nothing of it, and a call without metadata pays nothing for it.
 //!
 //! ```text
 //! request = method:u64 length:u32 metadata padding body
@@ -8,7 +8,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use lanebreak_proto::{Method, Payload};
 
-pub(crate) const ENVELOPE: Method = Method::named("lanebreak.metadata");
+pub(crate) const ENVELOPE: Method = Method::ENVELOPE;
 /// The same envelope, for the calls that move a stream. Only a server of streams takes these, and it takes no others.
 pub(crate) const STREAM_ENVELOPE: Method = Method::named("lanebreak.stream");
 
@@ -35,10 +35,8 @@ pub(crate) fn wrap(method: Method, metadata: &[u8], body: &Payload) -> Payload {
 /// The method that a call to `method` with this request is really for.
 #[inline]
 pub(crate) fn true_method(method: Method, request: &[Bytes]) -> Method {
-    if method != ENVELOPE && method != STREAM_ENVELOPE {
-        return method;
-    }
-    request.first().and_then(|start| (&start[..]).try_get_u64().ok()).map_or(method, Method)
+    let method = if method == STREAM_ENVELOPE { ENVELOPE } else { method };
+    method.opened(request.first().map_or(&[], |start| start))
 }
 
 /// Leaves the body in `request`, and gives the true method and the metadata.

@@ -62,7 +62,7 @@ impl<T> Default for Calls<T> {
 impl<T> Calls<T> {
     #[inline]
     pub fn begin(&mut self, token: T, call: &NewCall) -> CallHandle {
-        self.open.insert(Open { token, bundle: None, method: call.method, is_inner: call.inner })
+        self.open.insert(Open { token, bundle: None, method: call.true_method(), is_inner: call.inner })
     }
 
     /// Ends a call, unless it has ended. One that is in a bundle must be ended through that.

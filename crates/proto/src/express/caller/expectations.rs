@@ -52,7 +52,7 @@ impl Expectations {
     /// pull that may be one, or its flood of long responses would fail the short ones too.
     #[inline]
     pub fn of(&self, call: &NewCall, short_bytes: usize, is_behind: bool) -> Option<Expected> {
-        let fingerprint = fingerprint(call.method);
+        let fingerprint = fingerprint(call.true_method());
         let entry = self.entry(fingerprint);
         let bytes = entry.bytes.load(Relaxed);
         if bytes == 0 || entry.fingerprint.load(Relaxed) != fingerprint || call.one_way || call.is_urgent() {

@@ -299,8 +299,8 @@ impl<T> Caller<T> {
         let (Stage::Sent(flight), Some(link)) = (&bundle.stage, &self.peers.all[bundle.peer].link) else {
             return None;
         };
-        if let Some(Ok((method, ..))) = requests(&flight.block).nth(index) {
-            self.peers.directory.expectations.on_long_response(now, method, length);
+        if let Some(Ok((method, _, body))) = requests(&flight.block).nth(index) {
+            self.peers.directory.expectations.on_long_response(now, method.opened(body), length);
         }
         let long = bundle.long.get_or_insert_default();
         long.receiving = Some((long.receiving() | call, link.channel.message(flight.first, Leg::Response)));

@@ -66,7 +66,7 @@ fn address(host: usize) -> SocketAddr {
 }
 
 fn record_of(request: &Request) -> usize {
-    usize::from_be_bytes(request.body[..].try_into().unwrap())
+    usize::from_be_bytes(*request.body.last_chunk().unwrap())
 }
 
 impl Record {
@@ -164,7 +164,7 @@ impl Hosts {
         }
         while let Some(event) = express.poll_event() {
             match event {
-                Event::Request(request) if request.method == QUICK => {
+                Event::Request(request) if request.method.opened(&request.body) == QUICK => {
                     self.records[record_of(&request)].runs += 1;
                     express.answer(now, request.id, Answer::Response(Bytes::new().into()));
                 }

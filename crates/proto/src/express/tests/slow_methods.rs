@@ -1,5 +1,7 @@
 //! A backlog at one handler, beside quick methods of the same servers.
 
+use bytes::Bytes;
+
 use super::hosts::{Hosts, QUICK, Record};
 use super::world::{MS, SECOND};
 use crate::{Method, NewCall};
@@ -32,6 +34,13 @@ fn run(
     }
     hosts.finish();
     (hosts, quick)
+}
+
+/// The same call to `method`, with metadata.
+fn enveloped(method: Method, call: NewCall) -> NewCall {
+    let start = Bytes::copy_from_slice(&method.0.to_be_bytes());
+    let body = [start].into_iter().chain(call.body.pieces().iter().cloned()).collect();
+    NewCall { method: Method::ENVELOPE, body, ..call }
 }
 
 fn is_prompt(call: &Record) -> bool {
@@ -72,4 +81,18 @@ fn a_quick_method_that_a_pause_has_delayed_is_soon_spared_again() {
     };
     let (hosts, quick) = run(1, 1, &[3; 6], pause);
     assert!(quick[400..].iter().all(|&call| is_prompt(&hosts.records[call])));
+}
+
+#[test]
+fn metadata_does_not_hide_which_method_is_slow() {
+    let (mut hosts, mut quick) = (Hosts::new(2), Vec::new());
+    hosts.all[0].burns = 2 * MS;
+    for _ in 0..2_000 {
+        (0..3).for_each(|_| _ = hosts.step_with(1, &[0], |call| enveloped(Method(1), call)));
+        quick.push(hosts.records.len());
+        hosts.step_with(1, &[0], |call| enveloped(QUICK, call));
+        hosts.run(2 * MS);
+    }
+    hosts.finish();
+    assert_eq!(quick.iter().filter(|&&call| !is_prompt(&hosts.records[call])).count(), 0);
 }

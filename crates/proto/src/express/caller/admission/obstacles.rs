@@ -78,7 +78,7 @@ impl<T> Caller<T> {
 
     /// Whether gates let a call pass, since only other methods are slow at its peer.
     pub(super) fn is_spared(&self, call: &Call) -> bool {
-        let spares = |peer: &Peer| peer.slow_methods.spares(call.request.method);
+        let spares = |peer: &Peer| peer.slow_methods.spares(call.request.true_method());
         !self.admission.reads_late && self.peer(self.callee_of(call)).is_some_and(spares)
     }
 
