@@ -122,14 +122,18 @@ impl Attempt {
     fn send_to(mut self: Box<Self>, destination: Destination, ending: Ending) -> Progress {
         let (Destination { member, peer, backup, is_backup_avoided, load, is_last_resort }, lanes) =
             (destination, self.partition.lanes());
+        let into = self.buffer.as_ref().and_then(returning_buffer::lend);
+        // A bulk thread may still have the buffer, if the last try's response had begun to arrive.
+        if into.is_some() != self.buffer.is_some() {
+            return match self.is_out_of_time() || lanes.is_closed() {
+                true => self.fail(ending, Failure::NotExecuted(Refusal::Unreachable)),
+                false => Progress::Waiting(self, ending),
+            };
+        }
         let peer = peer.give_to(ending.slot(), false, lanes);
         let Some((peer, ending)) = lanes.address_call(peer, ending) else { return Progress::Ended };
         let backup = backup.filter(|backup| lanes.can_reach(backup.address));
         let backup = backup.map(|backup| backup.give_to(ending.slot(), true, lanes));
-        let into = self.buffer.as_ref().and_then(returning_buffer::lend);
-        if into.is_some() != self.buffer.is_some() {
-            return self.fail(ending, Failure::NotExecuted(Refusal::Unreachable));
-        }
         let call = NewCall {
             peer,
             backup,
@@ -215,3 +219,7 @@ impl Retry for Attempt {
         outrun.into_iter().for_each(|lookup| lookup.is_doubted.store(true, Relaxed));
     }
 }
+
+#[cfg(test)]
+#[path = "attempt_tests.rs"]
+mod tests;
