@@ -58,9 +58,11 @@ pub struct Endpoint {
     pub(crate) patience: Patience,
     pub(crate) is_urgent: bool,
     pub(crate) is_for_streams: bool,
+    /// Whether its calls carry a stream or a transfer. The metrics count those apart from the application's own.
     pub(crate) is_inner: bool,
+    /// If not 0, its calls are long polls, which their server may hold for this long before the caller probes.
     pub(crate) held_ms: u16,
-    /// In place of the role of each call's address.
+    /// The role in which its calls are made, if that overrides the role of each call's address.
     pub(crate) role: KeptRole,
     metadata: Option<Bytes>,
 }
@@ -68,9 +70,9 @@ pub struct Endpoint {
 struct Inner {
     lanes: Arc<Lanes>,
     names: Arc<Names>,
-    /// Those that have a handler of their own.
+    /// The methods that have a handler of their own.
     methods: Arc<Mutex<HashSet<Method>>>,
-    /// Otherwise it is a layer's, and does not keep the endpoint open.
+    /// Whether dropping this closes the endpoint. It is `false` in a layer's handle, which does not keep the endpoint open.
     is_owner: bool,
 }
 

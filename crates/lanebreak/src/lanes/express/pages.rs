@@ -1,4 +1,4 @@
-//! What a partition's latest pass has said of its pages, for threads that do not hold its lock.
+//! Whether a calling partition expects pages, as of its latest pass. It is a copy, for threads that do not hold the partition's lock.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -14,7 +14,8 @@ pub(super) struct Pages {
 }
 
 impl Pages {
-    /// Takes the end of a pass. Returns whether calls may have been left for a next pass that is no longer sure to come.
+    /// Stores the state at the end of a pass. Returns whether the window has just stopped being [full](Self::are_full). Calls that
+    /// were queued while it was full have relied on a next pass, so the driver must then make one.
     #[inline]
     pub fn publish(&self, paging: Paging, open_calls: impl FnOnce() -> usize) -> bool {
         if self.open_calls.load(Relaxed) > 0 || paging != Paging::Idle {

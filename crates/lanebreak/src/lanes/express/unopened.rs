@@ -1,4 +1,4 @@
-//! Packets that have been read by a thread that had no lock, or no budget, to open them.
+//! Packets that have been read but not yet *opened* (decrypted), because their reader lacked the lock or had used up its pass.
 //!
 //! One read can bring 1,400 packets, and thousands more gather while the lock's holder has no core. What must stay true: a pass
 //! opens at most [`PACKETS_PER_PASS`], in the order of their arrival.

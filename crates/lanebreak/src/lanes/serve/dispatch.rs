@@ -4,7 +4,8 @@
 //! read it takes one request after another, and [starts](Jobs::start_next) each. The others stay where the background thread finds
 //! them, in case a handler does not return.
 //!
-//! While memory is plentiful, a request whose handler answers there and then is never charged for.
+//! To *charge* a request is to count its bytes against its peer's share of the server's memory. While memory is plentiful, a request
+//! whose handler answers at once is never charged.
 
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -29,10 +30,10 @@ use crate::lanes::express::{Lanes, Partition};
 use crate::lanes::meter::Series;
 use crate::lanes::roles::AccessCache;
 
-/// A partition's serving, as far as it lies behind the partition's lock.
+/// Accepts or refuses a partition's requests as they arrive. It lies behind the partition's lock, and runs no handler.
 pub(crate) struct Dispatcher {
     pub routes: Arc<Routes>,
-    /// For the bundles, which would otherwise all count references to the endpoint. The close drops it.
+    /// One handle that all bundles share, so that they do not contend for the endpoint's reference count. The close drops it.
     partition: Option<Arc<Partition>>,
     live: Live,
     access: AccessCache,
@@ -51,10 +52,10 @@ pub(crate) struct Jobs {
 /// What is left of a bundle in the queue.
 struct Queued {
     bundle: Arc<Bundle>,
-    /// As they were when it arrived.
+    /// The table of handlers, as it was when the bundle arrived.
     routes: Arc<Routes>,
     requests: Unpacking,
-    /// Only if it may have to wait long, or memory is short.
+    /// `None` unless the bundle may have to wait long, its request is long, or memory is short.
     _charge: Option<Charge>,
     is_watched: bool,
 }
@@ -124,7 +125,7 @@ impl Dispatcher {
         jobs.has_unwatched.store(true, Relaxed);
     }
 
-    /// Returns whether any is left.
+    /// Refuses each of the `requests` that is not urgent. Returns whether any was urgent.
     #[cold]
     fn refuse_all_but_urgent(
         &self,
@@ -189,7 +190,7 @@ impl Jobs {
         self.queue.is_crowded()
     }
 
-    /// One slow request in 32 has most likely lost its core.
+    /// Whether at most one of the last 32 requests was slow. A single slow one was most likely preempted, so it is forgiven.
     #[inline]
     pub fn are_quick(&self) -> bool {
         self.slow.load(Relaxed).count_ones() <= 1
@@ -247,7 +248,9 @@ impl Jobs {
         })?
     }
 
-    /// Returns the time, if the handler has just read the clock.
+    /// Finds a request's handler, and runs it here or passes it on. For a short request, an inline or deferred handler runs on this
+    /// thread. So does a Tokio handler's first poll, on its own runtime, unless such polls have been slow. A blocking handler always
+    /// goes to a worker. Returns the time, if the handler has just read the clock.
     #[inline]
     fn dispatch(
         &self,

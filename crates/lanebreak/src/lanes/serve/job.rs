@@ -40,14 +40,14 @@ impl Job {
         let (bundle, is_urgent) = (&*request.bundle, request.is_urgent);
         let lanes = bundle.lanes();
         responder.charge.iter_mut().for_each(|charge| charge.set_waiting(false));
-        // First, since this may wait.
+        // Check the caller's access first, since that may block, and the deadline must be judged by the time afterwards.
         let now = if is_urgent { now } else { bundle.access.wait_until_fresh(now) };
         let is_expelled = !is_urgent && bundle.access.has_lost_key();
         if !responder.claim() {
             return None;
         }
         responder.started_at = Some(now);
-        // Only a plain call's handler is of no use unless it ends in time.
+        // Only a plain call is refused because its handler would end too late. The other kinds are of use even then.
         let decision = if one_way || is_urgent || request.is_of_stream {
             Decision::Start
         } else {

@@ -26,7 +26,7 @@ impl Responses {
         list.push(response);
     }
 
-    /// Exchanges them for an `empty` list, so that nothing is allocated.
+    /// Moves the responses into `empty` by swapping the two lists, so that nothing is allocated.
     pub fn take(&self, empty: &mut Vec<Response>) {
         if !self.is_empty() {
             let mut list = self.list.lock().unwrap_or_else(PoisonError::into_inner);

@@ -7,7 +7,7 @@ use lanebreak_proto::{Doubt, Failure, Refusal, RoleId, Time};
 
 use super::Slot;
 
-/// The duty to end one call.
+/// The sending half of a call's [`Slot`]. The protocol keeps it as the call's *token*, and gives it back with the result.
 pub(crate) struct Ending {
     slot: Slot,
 }

@@ -1,4 +1,4 @@
-//! The slot that a call's result passes through, from whoever ends the call to whoever waits for it.
+//! The slot that a call's result passes through, from whoever ends the call to whoever waits for it: a one-shot channel.
 //!
 //! The lane's side is an [`Ending`], which fills the slot even if it is only dropped. So no call can hang. The first
 //! result that is put in a slot is the call's.
@@ -43,7 +43,7 @@ pub(crate) struct Slot {
     index: usize,
 }
 
-/// The slot of a lone call, or those of a step and then its latch.
+/// The slot of a single call, or the slots of a step's calls followed by its latch.
 struct Group {
     deadline: Time,
     cells: SmallVec<[Cell; 1]>,

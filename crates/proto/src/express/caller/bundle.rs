@@ -37,7 +37,7 @@ slotmap::new_key_type! {
 /// What calls must have in common to share a bundle.
 #[derive(Clone, Copy)]
 pub struct Class {
-    /// `None` unless the calls are pulls.
+    /// The expected response, if the calls are *pulls*: calls whose responses are expected to be long.
     pub pull: Option<Expected>,
     pub priority: Priority,
     pub is_idempotent: bool,
@@ -47,7 +47,7 @@ pub struct Class {
     pub timeout: Duration,
 }
 
-/// What decides whether a [`Call`](super::Call) leaves, once it can.
+/// The conditions that are checked just before a [`Call`](super::Call) is sent, such as whether it fails fast for a silent peer.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Errand {
     pub patience: Patience,
@@ -57,24 +57,29 @@ pub struct Errand {
 
 pub struct Bundle {
     pub peer: PeerKey,
-    /// With the earliest of its calls' deadlines, which is the one that the server is told.
+    /// What its calls have in common. `class.deadline` is the earliest of their deadlines, and the one that the server is told.
     pub class: Class,
     pub last_deadline: Time,
     /// When its timer fires.
     pub due: Time,
+    /// The calls that have not ended.
     pub open: Mask,
     /// The open calls that the server has been asked to stop.
     pub cancelled: Mask,
     /// It has left before, for a server that may have run it. Only an idempotent bundle leaves again.
     pub may_have_run: bool,
     pub stage: Stage,
-    /// What its calls have in common of that.
+    /// The times that its calls share, such as when the bundle first left.
     pub timing: Timing,
+    /// `None` unless it has a long request, a lent buffer, or a response that is long or expected to be.
     pub long: Option<Box<Long>>,
+    /// What it counts for at the gates.
     pub share: Share,
+    /// What it takes up in the congestion windows.
     pub slots: Slots,
     /// One of its calls is urgent, so it waits for no window.
     pub is_urgent: bool,
+    /// Its calls, by their indexes in a [`Mask`].
     pub places: SmallVec<[CallHandle; 4]>,
 }
 

@@ -1,4 +1,7 @@
-//! The responses that reach a calling shard as pages: their chunks, their further credit and their repair (rules E2 and E3).
+//! The responses that reach a calling shard (a partition) as pages: their chunks, further credit and repair (rules E2 and E3).
+//!
+//! For example, a request leaves with a grant for 64 KB. The first chunk calls `begin_page`, `take_chunk` copies each chunk into
+//! place, and `finish_page` ends the call. If the page is longer than its grant, `grant_pages` asks for the rest.
 //!
 //! A call whose page has begun counts as *receiving*, as one does whose response is in the bulk lane. So whatever ends the call also
 //! frees its page.
@@ -18,7 +21,7 @@ use crate::wire::bundle::{Echo, Frame, Mask, Place, Says};
 use crate::wire::fields::{Gap, Stamp};
 
 impl<T> Caller<T> {
-    /// Takes a chunk of the page that answers one `call`. The last that a grant has asked for has an `echo`.
+    /// Stores a chunk of the page that answers one `call`. The last chunk of each grant has an `echo` of that grant's timestamp.
     pub(super) fn take_chunk(
         &mut self,
         (now, arrived_at): (Time, Time),
@@ -28,7 +31,7 @@ impl<T> Caller<T> {
     ) -> Result<(), Dropped> {
         let index = call.indexes().next().filter(|_| call.len() == 1).ok_or(Dropped::Malformed)?;
         let Some(link) = &self.peers.all[peer].link else { return Ok(()) };
-        // Bytes tell of the path even if their page has gone. A bare chunk tells nothing.
+        // A chunk with data samples the path's delay, even if its call has ended. An empty chunk does not.
         if let Some(echo) = echo.filter(|_| !data.is_empty()) {
             let asked_at = echo.stamp.before(now);
             let delay = (arrived_at - asked_at)
@@ -66,7 +69,8 @@ impl<T> Caller<T> {
         Ok(())
     }
 
-    /// Takes the first word of a page of this `length`, which `is_bare` if its credit was void. Returns whether the page has begun.
+    /// Sets up a page of this `length` when its first chunk arrives. That chunk `is_bare`, or empty, if the handler was too slow to
+    /// use the request's credit (rule E2). Returns whether the page has begun.
     fn begin_page(
         &mut self,
         now: Time,
@@ -97,7 +101,7 @@ impl<T> Caller<T> {
         Ok(true)
     }
 
-    /// Takes the echo of a grant. It counts as the answer of the call whose page is now `whole`, if any.
+    /// Samples the round trip from a grant's `echo`. If a page is now `whole`, the sample also goes to the gates and windows.
     fn hear_of_page(
         &mut self,
         (now, arrived_at): (Time, Time),

@@ -84,7 +84,7 @@ impl Partition {
         progress
     }
 
-    /// The same, for a thread that knows the `time`, which this moves on. It leaves the lease to its caller.
+    /// Like [`Self::read`], but it does not update the lease. `time` is the clock's latest reading, and is updated on return.
     fn read_from(&self, time: &mut Time) -> Progress {
         if self.lanes.process.is_an_ancestor() {
             return Progress { is_finished: true, ..Progress::default() };
@@ -93,7 +93,7 @@ impl Partition {
         let (shared, clock) = (self.shared(), self.lanes.clock);
         let (began, mut progress) = (*time, Progress::default());
         let (mut reads, mut was_locked, mut now) = (self.reads_before_jobs(began), false, began);
-        // Each read makes a pass and its sends, however dear those are.
+        // Each read also makes a pass and sends its packets, which may be slow. So the loop is bounded by time as well as by count.
         while reads > 0 && !progress.is_finished && !was_locked && now < began + DRIVE_TIME {
             was_locked = self.read_socket(now, &mut progress);
             now = clock.now();
@@ -124,14 +124,15 @@ impl Partition {
         }
     }
 
-    /// Returns whether there was work and the lock stayed held. Its holder then has the packets.
+    /// Reads the socket once, and hands the packets to a pass. Returns `true` if another thread kept the lock: the packets then wait
+    /// in `unopened` for that thread.
     fn read_socket(&self, began: Time, progress: &mut Progress) -> bool {
         let (shared, lanes) = (self.shared(), &self.lanes);
         if let Some(held) = shared.unopened.fill_a_pass().then(|| shared.state.try_lock()).flatten() {
             self.drive(held, Read::Filled(began), |_, _, _| ());
             return false;
         }
-        // Batches of pages are full. A pass opens all of a few, rather than put most of many aside.
+        // Pages arrive in full batches. So read only a few batches and decrypt them all, rather than copy most packets to `unopened`.
         let has_pages = shared.pages.are_due();
         let (home, batches) =
             if has_pages { (&PAGE_INBOX, PAGE_BATCHES_PER_READ) } else { (&INBOX, BATCHES_PER_READ) };
@@ -252,7 +253,8 @@ impl Partition {
             if shared.has_commands() {
                 self.flush();
             }
-            // A crowd's requests wait in the socket, where their callers see the queue. Here each would be polled instead.
+            // While the queue is crowded, do not stop to read more. Requests that wait in the socket show their callers the delay,
+            // whereas callers would poll for each request that waited in the queue.
             let stops = if shared.jobs.are_quick() {
                 now >= yield_at
             } else {
