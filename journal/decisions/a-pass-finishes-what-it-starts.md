@@ -47,3 +47,29 @@ At 640,000 no variant carried over 6,000.
 | Keep bundles unsent while the outbox is 10 ms behind | 44,267 unknown there. They have passed the gate, and leave at their last moment |
 | Bound the calls of a pass at the windows' queues too | `heavy_loss_amid_more_jitter…` failed five calls, and only a starved host needs the bound |
 | Count all of a call's time as a wait for processors | As good in the mesh, but it would take an outage for an overload |
+
+## The hot server
+
+    lanebreak bench --only fleet --fleet-rate 56250
+
+After a pause of a second the server's four cores read 100,000 to 140,000 packets of calls a second, where 56,250 are offered, and about 20,000 each of hellos and of tests of paths.
+Requests wait for 100 to 300 ms and hellos for up to 600, so most calls draw retries, and the queue feeds itself.
+
+The rest was traced on a model of a quarter of that size: 4,800 callers, one core and 32,000 calls a second, on a busy machine. Each packet from a quiet caller needs a send of its own, so the outbox grows to thousands of frames.
+**Every seal then sorted, scanned and moved all of them, to send 32.** Sorting took 12% of the server's time, moving up to 15%, and the scan up to 4%. So being behind made each call dearer.
+
+**Chosen:** `SortedQueue` sorts only the new frames and those that they pass, and takes from its front without moving the rest. The order is the same, so the simulator's runs are too.
+
+| The model's first pause | Back in, ms | Failed calls |
+|---|---|---|
+| As it was | 4,349; 4,398; 4,158 | 34,004; 42,937; 22,033 |
+| **With `SortedQueue`** | 2,621; 1,152 | 844; 5 |
+| Without it: a quiet caller heeds the server's stated wait for 2 s | 4,017; 4,121 | 9,202; 22,381 |
+| ...and tests no path whose control was answered late | 4,342 | 35,908 |
+
+The last two rules were dropped, and were not tried beside `SortedQueue`. Commit 5427c94d has their switches.
+
+**The wrong guess** was that repeated hellos keep the one thread that answers them behind. A server that drops the hellos which arrived before their handshake's welcome left spared over half of them in the first 300 ms.
+But at full size it was back in 3,609, 1,921 and 1,706 ms, and without that rule in 1,439, 1,015 and 3,988. It also failed 24 calls of `busy_hosts_catch_up_after_a_pause`.
+
+**What is left.** A pause still draws retries from every caller, which TCP's kernel answers for a stopped process. A server still opens more packets in a pass than it can answer.

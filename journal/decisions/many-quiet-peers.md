@@ -41,7 +41,7 @@ These shares are from single profiles on a busy machine. No gain shows in the ta
 | Its failed calls | 0; 0; 0, and earlier 517; 0; 3 | 0; 0; 0 | **6; 0; 27** | 0 |
 | Killed for 1 s: back in, ms | 1,454; 1,483; 1,429 | 1,973; 1,568; 1,659 | 1,761; 1,989; 2,148 | 309; 304; 306 |
 
-**The return from a pause misses its target, and the last build is worse than the first.** The cause is not traced. The changes above lie between the two, and so do the congestion windows, sleeping peers and new rules for hellos.
+**The return from a pause misses its target, and the last build is worse than the first.** [One cause](a-pass-finishes-what-it-starts.md#the-hot-server) was found later. The changes above lie between the two, and so do the congestion windows, sleeping peers and new rules for hellos.
 In any build a pause draws about 200,000 more packets, ten from each caller, which the server must read or drop before it catches up.
 
 ## Sessions

@@ -70,7 +70,9 @@ A server that is only overloaded answers steadily, and its steps stay whole. She
 
 ## What is left
 
-- **Small calls cost more bytes than in version 3**, so loads of 100 B that nearly fill an uplink drain a backlog more slowly. That is the likely cause of the errors in `recovery` and `meshes`, by the counts of packets. It was not proven.
+- **Small calls cost more bytes than in version 3**, so loads of 100 B that nearly fill an uplink drain a backlog more slowly. That explains `recovery/deep-burst`: it fails 1,276 calls, 576 with 3% more uplink, and none with 6%. bcfcbf23 fails 533.
+- **It does not explain `recovery/shallow-800`**, which fails 2,996 calls for 555, and 2,545 with 6% more uplink. Its full buffer drops large tests of paths, each false finding frees more tests, and 12,918 are sent for 2,013.
+  But if no finding frees any, 3,965 are sent and 2,255 calls still fail, so nothing was changed. The rest are [lost calls that are repaired too slowly](../bugs/open/bug-a-busy-mesh-repairs-an-outage-too-slowly.md).
 - [Heavy loss amid jitter](../bugs/open/bug-rare-loss-or-jitter-shuts-the-shared-window.md) still shuts the shared window.
 - A window and a gate each prove an overload in their own way, and only a gate's serves the newest step first. One rule for both was not tried.
 - The windows' own rules from bcfcbf23 were not taken away one by one.

@@ -50,7 +50,7 @@ Goodput is a point lower in most, probably since headers are larger. The P99 of 
 
 ## Real processes
 
-**They got worse, and the cause was not found.** At c8e8e937, a mesh of 48 at twice its capacity keeps 21 to 50% of its peak, where [the gates alone](overload-on-the-new-lane.md) kept 68 to 71%. Tens of thousands of calls are left unknown.
+**They got worse.** [The cause](../decisions/a-pass-finishes-what-it-starts.md) was found later. At c8e8e937, a mesh of 48 at twice its capacity keeps 21 to 50% of its peak, where [the gates alone](overload-on-the-new-lane.md) kept 68 to 71%. Tens of thousands of calls are left unknown.
 A saturated mesh does 1.05 to 1.21 times what TCP does, where it did 1.31.
 
 On a busy machine, runs with the windows switched off still left 15,000 unknown, for 22,000 to 29,000 with them. Those runs were noisy. The cost of a warm call was not measured.

@@ -39,6 +39,8 @@ A backlog of 0.4 s did much better, but refused loads that fit. The profile of a
 [The limit now aims lower while its backlog makes calls dearer](../../decisions/signs-that-mislead-a-caller.md). At twice their load, 64 processes on four cores settle at 45,000 to 54,000 calls a second, for 19,000 to 37,000.
 They carry at least 75,000 at their best, so that is two thirds at most. At four times the load, they finish about 4,000 a second, and over TCP 35,000: merely making and refusing those calls filled the cores.
 
+[A pass now starts no more calls than it can send](../../decisions/a-pass-finishes-what-it-starts.md). A mesh of 48 then keeps most of its rate at up to 1.7 times its capacity. At five times it finishes almost nothing.
+
 ## Test
 
 `lab/sim/tests/sim/quota.rs` has two expected failures. In the second, hosts that carry 8,000 calls a second complete about 3,300 when they are offered 24,000.

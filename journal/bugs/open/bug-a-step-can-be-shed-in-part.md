@@ -29,7 +29,16 @@ Admitting a step only when its window holds all of it would never admit one that
 That is no guarantee: a bundle can still expire while it waits for its window, and one small change to the timing of batches made 37 such steps.
 
 **A new case came with that.** A step's calls to [a throttled peer](../../decisions/windows-beside-gates.md#a-throttled-peer) are shed apart on purpose, and P25 has no such exception. With one host of four at 12% of a core, 6,805 of about 12,000 steps are shed in part.
-Shedding them whole failed about twice as many calls.
+
+Deleting that rule keeps P25 in this load, and finishes as many whole steps. In commit 7ff5531f, `LB_X=4` does so:
+
+| Of 12,000 steps | Shed in part | Finished whole | Failed calls | Unknown |
+|---|---|---|---|---|
+| A throttled peer's calls are shed apart | 6,805 | 4,028 | 41,362 | 0 |
+| Steps are shed whole | 0 | 4,020 | 95,698 | 46 |
+
+But most of those calls are between healthy hosts, and `a_mesh_with_one_throttled_host_fails_no_call` allows 75,000, as it did for bcfcbf23. So the rule stays.
+No rule can meet both: two thirds of the steps must fail, and they have 96,000 calls. The cure is that the throttled host carries its load, [as it does over TCP](bug-a-host-short-of-processor-time-collapses.md).
 
 ## Test
 
