@@ -1,6 +1,13 @@
 package lanebreak
 
-// #include <lanebreak.h>
+/*
+#include <lanebreak.h>
+
+// Given a pointer, cgo would check all of the completions before each poll.
+static lb_error *poll_into(lb_endpoint *endpoint, uintptr_t completions, size_t capacity, size_t *count) {
+	return lb_poll(endpoint, (lb_completion *)completions, capacity, 0, count);
+}
+*/
 import "C"
 
 import (
@@ -97,6 +104,7 @@ func (e *Endpoint) startPolling() error {
 	return nil
 }
 
+// A batch is on the heap, where it does not move, since C is given its count.
 type batch struct {
 	completions [64]C.lb_completion
 	count       C.size_t
@@ -124,7 +132,7 @@ func (e *Endpoint) pollFor(s *submission) {
 }
 
 func (e *Endpoint) pollOnce(b *batch) error {
-	err := takeError(C.lb_poll(e.handle, &b.completions[0], C.size_t(len(b.completions)), 0, &b.count))
+	err := takeError(C.poll_into(e.handle, address(b.completions[:]), C.size_t(len(b.completions)), &b.count))
 	for _, completion := range b.completions[:b.count] {
 		if completion.job != nil || completion.token == C.LB_GRPC_TOKEN {
 			e.dispatch(completion.job)

@@ -10,7 +10,8 @@ use std::task::Waker;
 use lanebreak::CallError;
 
 use crate::frame::{
-    End, Frame, GRANULE_BYTES, Malformed, PIECE_HEADER_BYTES, Piece, TRAILER_BYTES, Writer, decode_end,
+    End, FRAME_HEADER_BYTES, Frame, GRANULE_BYTES, Malformed, PIECE_HEADER_BYTES, Piece, TRAILER_BYTES,
+    Writer, decode_end,
 };
 use crate::pipe::{Pipe, STEP_BYTES, WINDOW_BYTES, Wakes};
 use crate::wire::BATCH_WEIGHT;
@@ -89,6 +90,7 @@ impl Outgoing {
     pub fn write_first(&mut self, out: &mut Writer, wakes: &mut Wakes) {
         let backlog = self.pipe.backlog();
         let is_whole = backlog.is_whole.is_some() && backlog.bytes <= WHOLE_FIRST_BYTES;
+        out.tail.reserve(backlog.bytes.min(FIRST_BYTES) + FRAME_HEADER_BYTES);
         // The slack is for a handler's status.
         let bytes = if is_whole { WHOLE_FIRST_BYTES + FIRST_BYTES } else { FIRST_BYTES };
         self.write(0, &mut Room { bytes, weight: BATCH_WEIGHT - GRANULE_BYTES, may_cut: false }, out, wakes);

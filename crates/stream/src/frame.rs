@@ -30,6 +30,8 @@ pub const GRANULE_BYTES: usize = 128;
 pub const PIECE_BYTES: usize = (64 << 10) - GRANULE_BYTES;
 /// The longest trailer.
 pub const TRAILER_BYTES: usize = 2 << 20;
+/// The most that a frame takes in a batch beside its pieces.
+pub const FRAME_HEADER_BYTES: usize = size_of::<u64>() + 9 + 9 + 3;
 /// The most that a piece takes beside its bytes.
 pub const PIECE_HEADER_BYTES: usize = 3;
 /// A piece of this length is sent from where it lies. A shorter one is cheaper to copy.

@@ -8,7 +8,7 @@ use std::collections::{HashMap, VecDeque};
 use bytes::BufMut;
 
 use crate::flow::{Flow, Room};
-use crate::frame::{GRANULE_BYTES, Writer};
+use crate::frame::{FRAME_HEADER_BYTES, GRANULE_BYTES, Writer};
 use crate::pipe::Wakes;
 use crate::wire::{BATCH_WEIGHT, StreamId};
 
@@ -18,8 +18,6 @@ pub const SHORT_BATCH_BYTES: usize = 8_000;
 const SHORT_BACKLOG_BYTES: usize = 4 << 10;
 /// The least that a stream gets of a long batch in its turn.
 const TURN_BYTES: usize = 16 << 10;
-/// The most that a frame takes in a batch beside its pieces.
-const FRAME_HEADER_BYTES: usize = size_of::<u64>() + 9 + 9 + 3;
 
 /// A place for one batch on its way. The first takes short batches, the next three what that has no room for, and the rest long ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

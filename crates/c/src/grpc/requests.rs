@@ -1,7 +1,9 @@
 //! A unary call's request, from its arrival until C frees it.
 
 use std::collections::VecDeque;
-use std::ffi::{CString, c_char, c_int};
+use std::ffi::{c_char, c_int};
+use std::fmt::Display;
+use std::io::Write;
 use std::ptr;
 use std::sync::{Arc, Mutex};
 use std::task::Context;
@@ -20,6 +22,9 @@ use crate::{lock, tasks};
 
 /// With the setting "grpc", lb_poll gives this token once for each request that lb_grpc_take has.
 pub const LB_GRPC_TOKEN: u64 = 0xffff_ffff_ffff_ffff;
+
+/// Enough for most addresses as text, and four NULs.
+const ADDRESS_BYTES: usize = 56;
 
 /// A unary call of gRPC, in the terms of lb_grpc_submit. It lasts until lb_grpc_free. Any thread may use it, but only one at a time.
 #[repr(C)]
@@ -41,7 +46,7 @@ pub struct lb_grpc_request {
 #[repr(C)]
 struct Taken {
     view: lb_grpc_request,
-    _viewed: ([CString; 4], [Vec<u8>; 2]),
+    _viewed: [Vec<u8>; 2],
     responder: Responder,
     owner: Owner,
 }
@@ -76,12 +81,18 @@ impl Taken {
         }
         let [role, identity] = [ROLE_KEY, IDENTITY_KEY]
             .map(|key| headers.get(key).and_then(|it| it.to_str().ok()).unwrap_or(""));
-        let texts =
-            [&method, role, identity, &peer.to_string()].map(|text| CString::new(text).unwrap_or_default());
-        let mut bytes = [Vec::with_capacity(lines::length(&headers)), message];
-        lines::write(&headers, &mut bytes[0]);
-        let [method, role, identity, peer] = texts.each_ref().map(|text| text.as_ptr());
-        let [headers, message] = bytes.each_ref().map(|bytes| lb_bytes::of(bytes));
+        // One buffer has the headers, and then each text with its NUL.
+        let room = lines::length(&headers) + method.len() + role.len() + identity.len() + ADDRESS_BYTES;
+        let mut texts = Vec::with_capacity(room);
+        lines::write(&headers, &mut texts);
+        let starts = [&method as &dyn Display, &role, &identity, &peer].map(|text| {
+            let start = texts.len();
+            write!(texts, "{text}\0").expect("a vector takes every write");
+            start
+        });
+        let [method, role, identity, peer] = starts.map(|start| texts[start..].as_ptr().cast());
+        let bytes = [texts, message];
+        let [headers, message] = [&bytes[0][..starts[0]], &bytes[1]].map(lb_bytes::of);
         let view = lb_grpc_request {
             method,
             headers,
@@ -91,7 +102,7 @@ impl Taken {
             time_left_us: time_left_us.unwrap_or(0),
             identity,
         };
-        Some(Box::new(Self { view, _viewed: (texts, bytes), responder, owner: Owner::this_process() }))
+        Some(Box::new(Self { view, _viewed: bytes, responder, owner: Owner::this_process() }))
     }
 }
 
