@@ -6,7 +6,7 @@ The targets of [streams](../decisions/streams-share-a-trunk.md) and of [gRPC](..
     unshare -rn python crates/python/bench/streams.py
     python lab/languages/bench_grpc.py --runs 2 --milliseconds 1500
 
-Each cell has three runs, on 32 virtual cores of an AMD EPYC that ran nothing else. The rows ran side by side, each on three to eight cores of its own, which slowed the stock libraries too by about a fifth.
+Each cell has three runs, on 32 virtual cores of an AMD EPYC that ran nothing else. The rows ran side by side, each on three to eight cores of its own, which slowed the stock libraries too by a fifth to a quarter.
 The commit is "Spare a quick gRPC call some allocations", on a411f261. Ratios are to the rival in the same run.
 
 | | Target | Old lane | Now | |
@@ -25,14 +25,15 @@ The commit is "Spare a quick gRPC call some allocations", on a411f261. Ratios ar
 | CPU with 16 steps at a time: `lbgrpc`; tonic; the proxies | | 1.51; 0.66; 2.06 | 1.57, 1.39, 1.60; 0.60, 0.73, 0.75; 2.04, 1.87, 2.10 | |
 
 a411f261 ran in turn with it, with only the rows of Go and tonic. `lbgrpc` had 1.16, 1.22, 1.22; 1.18, 1.27, 1.27, and tonic 1.05, 1.15, 1.17; 0.96, 1.05, 1.08.
-Its machine was quieter, so the difference is no measure of that commit. By the profile, it removes about 4% of `lbgrpc`'s time.
+Its machine was quieter, so the difference is no measure of that commit. The profile suggests 3 to 4% of `lbgrpc`'s time, which is within the noise.
 
 ## The worst gap: idle trunks
 
 An idle trunk sent only its one packet each way for each hold. But a quarter of the router's time went to the lane's timers: a call was reviewed every 250 ms in case its timeout had fallen, even while its server held it for 1.6 s.
 A held call now sets no timer within its hold. A trunk's own timer also fired once a hold with nothing to do, and no longer does.
 One profile of 19,200 in Rust, on a busy machine, fell from 68% of a core to 41%. The two changes were not measured apart.
-IDLE
+Three runs in turn on four cores that tests were also using were mixed: 400 streams took 4.4, 3.6 and 4.4% before, and 3.5, 3.5 and 2.6% after; 19,200 took 74, 78 and 148% before, and 99, 155 and 41% after.
+So **the gain is not yet shown on an idle machine**, and the table is from before these changes. The runs near or over 100% were not traced. They look like the backlog that feeds itself, which late answers caused before.
 
 ## Why the others are missed
 
@@ -40,7 +41,7 @@ IDLE
 |---|---|
 | A token at 0.5 | The benchmark's generators and readers, with no transport at all, take 10.0, 11.0 and 11.6 us: 0.4 of pyzmq's cost. That leaves 2.7 us for both ends, where Rust's whole cost is 10. The largest function in its profile has 6% |
 | Idle streams | Noticing a death in 2 s takes 2.5 calls a second to each peer, and a call's deadline allows no fewer than 0.6. So the targets allow 30 and 21 us a call, each to a peer whose state has left the cache, by way of two threads |
-| `lbgrpc` at 1 | At each end about 37% is Go, 20% the kernel, 12% `malloc` and under 10% the streams and gRPC in Rust. A call made about 60 allocations at each end. Only leaving Rust out would save a sixth, and that is a second implementation |
+| `lbgrpc` at 1 | At each end about 37% is Go, 20% the kernel, 12% `malloc` and under 10% the streams and gRPC in Rust. A call made about 60 allocations at each end. No function has over 7%, so no one change saves the sixth that is needed |
 | The proxies at 1.5 | In a profile they took 0.6 of what grpcio's own processes did, in two more processes that each wake for one call. They do not poll. So 1.5 needs grpcio's stubs in process |
 
 ## Checks on the new lane
