@@ -223,10 +223,7 @@ impl Trunk {
                 Ok(wake_at) => wake_at,
                 Err(over) => break over,
             };
-            // A timer that is early only costs a turn, so a busy trunk leaves it alone.
-            if timer.is_elapsed() || wake_at < timer.deadline() {
-                timer.as_mut().reset(wake_at);
-            }
+            timer.as_mut().reset(wake_at);
             let ended = poll_fn(|context| match self.calls.poll_next_unpin(context) {
                 Poll::Ready(Some(ended)) => Poll::Ready(Some(ended)),
                 _ if self.mailbox.poll_news(context, self.chores.due_at.is_some()).is_ready() => {
