@@ -64,6 +64,7 @@ REQUESTS = entry(1, b"hello", b"echo") + entry(2, b"") + entry(1 | 16, b"now", b
 BLOCKS = {
     "requests": REQUESTS,
     "long_request": entry(1 | 2 | 4, b"head", b"echo", LONG),
+    "page_request": entry(1 | 2 | 4 | 8, b"head", b"echo", LONG) + pack(">I", 8000),
     "long_response": entry(128, b"head", long=LONG),
     "answers": entry(0, b"yes") + entry(1, pack(">H", 404) + b"no"),
     "verdicts": b"".join(entry(2, pack(">BI", code, 50_000 if code == 2 else 0)) for code in range(1, 14)),
@@ -87,6 +88,7 @@ FRAMES = {
     "push_window": frame(22, pack(">I", 2048)),
     "grant": frame(23, STAMP + pack(">II", 10, 70_000)),
     "chunk": frame(24, pack(">II", 70_000, 10) + b"page"),
+    "lease": frame(26, pack(">I", 70_000)),
     "last_chunk": frame(25, ECHO + pack(">II", 70_000, 10) + b"page"),
 }
 

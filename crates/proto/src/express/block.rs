@@ -23,6 +23,7 @@ const MAX_HOLES: usize = 128;
 const HAS_METHOD: u8 = 1;
 const ONE_WAY: u8 = 2;
 const IS_LONG: u8 = 4;
+const IS_PAGE: u8 = 8;
 const IS_URGENT: u8 = 16;
 
 const RESPONSE: u8 = 0;
@@ -88,11 +89,27 @@ pub fn long_request(method: Method, one_way: bool, (head, extent): (&[u8], Exten
     block.into()
 }
 
+/// The same block for a request that is offered as a page, of which so many `leased` bytes follow unasked.
+pub fn page_request(long_request: Bytes, leased: usize) -> Bytes {
+    let mut block = Vec::from(long_request);
+    block[0] |= IS_PAGE;
+    block.put_u32(leased as u32);
+    block.into()
+}
+
+/// Those bytes, if the block of a long request is a page's.
+pub fn leased_bytes(block: &[u8]) -> Option<usize> {
+    block.last_chunk().filter(|_| block[0] & IS_PAGE != 0).map(|&leased| u32::from_be_bytes(leased) as usize)
+}
+
 /// A long request's method, whether it is one-way, and its head.
 pub fn parse_long_request(mut block: &[u8]) -> Result<(Method, bool, &[u8], Extent), Dropped> {
     let (flags, length, method): (u8, U16, U64) = (take(&mut block)?, take(&mut block)?, take(&mut block)?);
     let extent = Extent::take(&mut block)?;
-    if flags & !ONE_WAY != HAS_METHOD | IS_LONG || block.len() != usize::from(length.get()) {
+    if flags & IS_PAGE != 0 {
+        block = block.split_last_chunk::<4>().ok_or(Dropped::Malformed)?.0;
+    }
+    if flags & !(ONE_WAY | IS_PAGE) != HAS_METHOD | IS_LONG || block.len() != usize::from(length.get()) {
         return Err(Dropped::Malformed);
     }
     Ok((Method(method.get()), flags & ONE_WAY != 0, block, extent))

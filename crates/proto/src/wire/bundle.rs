@@ -31,6 +31,7 @@ const PUSH_WINDOW: u8 = 22;
 const GRANT: u8 = 23;
 const CHUNK: u8 = 24;
 const LAST_CHUNK: u8 = 25;
+const LEASE: u8 = 26;
 
 const IS_COPY: u8 = 1;
 const IS_IDEMPOTENT: u8 = 2;
@@ -151,7 +152,8 @@ pub(crate) enum Says {
     Cancel(Stamp),
     /// Caller: the calls from `first` up to `end` have ended, and so have those in `mask`, whose bundle may not have.
     Ack { end: Seq },
-    /// Caller: send these calls' answers again. Of a block with exactly these, only the gap is lacking.
+    /// Caller: send these calls' answers again. Of a block with exactly these, only the gap is lacking. Either end: have the bulk
+    /// lane send these calls' pages.
     Fetch(Stamp, Gap),
 
     /// Server: here is a piece of the block that answers these calls.
@@ -168,10 +170,12 @@ pub(crate) enum Says {
     Relay,
     /// Server: have no more than so many long requests announced to me in this channel (rule R8).
     PushWindow(usize),
-    /// Caller: send these bytes of each of these calls' pages.
+    /// A page's receiver: send these bytes of each of these calls' pages.
     Grant { stamp: Stamp, from: usize, to: usize },
-    /// Server: here is a chunk of this call's page. The last of those that a grant has asked for echoes it.
+    /// A page's sender: here is a chunk of this call's page. The last of those that a grant has asked for echoes it.
     Chunk(Place, Option<Echo>),
+    /// Server: your long requests may be pages, and so many bytes of the next may follow its head unasked (rule E7).
+    Lease(usize),
 }
 
 /// Places a chunk within its page.
@@ -317,6 +321,7 @@ impl Frame {
                     None => (CHUNK, put(fields, &place)),
                 }
             }
+            Says::Lease(bytes) => (LEASE, put(fields, &U32::new(bytes as u32))),
             Says::Closed => (CLOSED, 0),
             Says::Draining => (DRAINING, 0),
             Says::Relay => (RELAY, put(fields, std::mem::take(data))),
@@ -350,7 +355,7 @@ impl Frame {
         while let Some(kind) = body.split_off_first().copied().filter(|&kind| kind != PADDING) {
             let size: U16 = take(body)?;
             let mut fields = body.split_off(..size.get().into()).ok_or(Dropped::Malformed)?;
-            if matches!(kind, REQUESTS..=FETCH | ANSWERS | STATUS | CLOSED..=LAST_CHUNK) {
+            if matches!(kind, REQUESTS..=FETCH | ANSWERS | STATUS | CLOSED..=LEASE) {
                 return Ok(Some((Self::parse(kind, &mut fields)?, fields)));
             }
         }
@@ -392,6 +397,7 @@ impl Frame {
                 let echo = take::<RawEcho>(fields)?.into();
                 Says::Chunk(take_place(fields)?, Some(echo))
             }
+            LEASE => Says::Lease(take::<U32>(fields)?.get() as usize),
             CLOSED => Says::Closed,
             DRAINING => Says::Draining,
             RELAY => Says::Relay,

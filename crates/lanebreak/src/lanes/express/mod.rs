@@ -191,7 +191,7 @@ impl ExpressLane {
             express.keep_to(if index < each { Half::Calling } else { Half::Serving });
             let socket_bytes =
                 port.socket.get().map_or(0, |socket| crate::lanes::bulk::capacity_bytes(&socket));
-            express.receive_pages_in(Box::new(memory.clone()), socket_bytes);
+            express.receive_pages_in(memory, socket_bytes);
             express.ask_before_sending(Ending::may_leave);
             express.ask_for_roles(Ending::role);
             if let Some(address_ages) = address_ages.clone() {

@@ -73,6 +73,10 @@ impl<T> Caller<T> {
             Says::Chunk(place, echo) => {
                 return self.take_chunk((now, arrived_at), (peer, path), (first, mask), (place, echo, data));
             }
+            Says::Grant { .. } | Says::Fetch(..) | Says::Lease(_) => {
+                self.hear_of_push((now, arrived_at), (peer, first), says);
+                return Ok(());
+            }
             Says::PushWindow(pushes) => {
                 self.peers.all[peer]
                     .link

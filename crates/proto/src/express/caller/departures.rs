@@ -11,7 +11,7 @@ use super::pages::grant;
 use super::sleepers::sleeps_at;
 use crate::express::SHED;
 use crate::failure::{Failure, Refusal};
-use crate::units::{Seq, Time};
+use crate::units::{Priority, Seq, Time};
 
 use super::{CANCELLED, Caller, LOST, Recipient, Timer, sender};
 
@@ -125,15 +125,26 @@ impl<T> Caller<T> {
         let bundle = &mut self.bundles[key];
         let link = self.peers.all[bundle.peer].link.as_mut().expect("it is known");
         let (first, mut block) = (link.number(key, bundle.calls()), bundle.take_block());
+        let mut leased = 0;
         if let Some(long) = &mut bundle.long {
             let terms = (first, bundle.class.deadline, self.calls.open.len() == 1);
-            block =
-                long.depart((&link.channel, &self.peers.config), terms, &mut self.orders).unwrap_or(block);
+            let lease = link.lease.as_mut().map(|lease| lease.take(now, self.pushes.is_alone(bundle.peer)));
+            block = long
+                .depart((&link.channel, &self.peers.config), terms, lease, &mut self.orders)
+                .unwrap_or(block);
+            leased = long.page().and(lease).unwrap_or(0);
         }
         link.channel.prepare_for(block.len(), &self.peers.config);
         bundle.timing.left_at.get_or_insert(now);
-        bundle.stage =
-            Stage::Sent(Flight::start(first, block, &mut sender(now, bundle, link, &mut self.outbox)));
+        let mut sender = sender(now, bundle, link, &mut self.outbox);
+        if leased > 0 {
+            // The head shares the send of its chunks, which so cannot pass it.
+            sender.priority = Priority::SCHEDULED;
+        }
+        bundle.stage = Stage::Sent(Flight::start(first, block, &mut sender));
+        if let Some(page) = bundle.long.as_mut().filter(|_| leased > 0).and_then(|long| long.page()) {
+            page.send((&link.channel, first, 0), (0..leased, None), (&mut self.outbox, &mut self.counters));
+        }
         if let Some((credit, _)) = bundle.long.as_ref().and_then(|long| long.claim.credit()) {
             let about = (link.channel.id, first, bundle.open);
             grant(now, about, (bundle.class.priority, 0..credit), &mut self.outbox);

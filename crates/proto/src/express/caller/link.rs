@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use super::bundle::BundleKey;
 use super::directory::{Directory, Session};
+use super::leases::Lease;
 use super::pace::Pace;
 use super::prober::Prober;
 use super::pulls::Record;
@@ -40,6 +41,8 @@ pub struct Link {
     /// When a bundle was last polled whose responses were all in the bulk lane.
     pub polled_at: Time,
     pub pulls: Record,
+    /// `None` unless the server takes pages.
+    pub lease: Option<Box<Lease>>,
     pub pace: Pace,
     pub overdue: Option<Box<Overdue>>,
     /// How long the server last said that a call had waited there.
@@ -120,6 +123,7 @@ impl Link {
             heard_at: now,
             polled_at: Time(0),
             pulls: Record::default(),
+            lease: None,
             pace,
             overdue,
             stated_wait: Duration::ZERO,

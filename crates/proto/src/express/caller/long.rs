@@ -19,12 +19,12 @@ use super::{Caller, LOST};
 use crate::bulk_address;
 use crate::config::Config;
 use crate::express::NewCall;
-use crate::express::block::{Extent, long_request, put_request, requests};
+use crate::express::block::{Extent, long_request, page_request, put_request, requests};
 use crate::express::caller::rto::Rto;
 use crate::express::channel::Channel;
 use crate::express::outbox::Outbox;
-use crate::express::outbox::orders::{Orders, layout};
-use crate::express::page::{PROMPT, Shard};
+use crate::express::outbox::orders::{Orders, announce, layout};
+use crate::express::page::{Leaving, PROMPT, Shard};
 use crate::failure::{Failure, Fault, Refusal};
 use crate::handoff::{Leg, MessageId, Order, PeersMessage, Report, ToBulk, ToExpress};
 use crate::memory::Buffer;
@@ -73,7 +73,7 @@ struct Push {
     is_whole: bool,
     /// Why this end has cancelled it, unless the application did.
     why: Option<Refusal>,
-    /// The bulk lane has let go of the request without ever sending its last chunk.
+    /// The request has been let go of before its last chunk had left.
     is_cut_short: bool,
 }
 
@@ -81,6 +81,8 @@ enum Request {
     Unsent(Payload),
     /// The bulk lane has it, by this name. A successor would need all of it again (rule S8).
     Sending(WeakPayload, PeersMessage),
+    /// It is a page, which is kept until its call ends.
+    Paging(Leaving, Extent),
     Gone,
 }
 
@@ -115,7 +117,7 @@ impl Long {
     }
 
     fn is_sending(&self) -> bool {
-        matches!(self.push, Some(Push { request: Request::Sending(..), .. }))
+        self.push.as_ref().is_some_and(|push| push.request.is_sending())
     }
 
     /// The result of a call that the lane ends with `result`. A short response goes into the call's buffer, if it has one.
@@ -168,26 +170,78 @@ impl Long {
         }
     }
 
-    /// If the bundle is a long request's, hands that to the bulk lane as the call `seq`, and returns the block to send.
+    /// If the bundle is a long request's, sets that going as the call `seq`, and returns the block to send. It is a page if its server
+    /// takes those, and has then `leased` so many bytes.
     #[cold]
     pub fn depart(
         &mut self,
         (channel, config): (&Channel, &Config),
         (seq, deadline, is_lone): (Seq, Time, bool),
+        leased: Option<usize>,
         orders: &mut Orders,
     ) -> Option<Bytes> {
-        let Push { method, one_way, request, is_whole, .. } = self.push.as_mut()?;
-        let Request::Unsent(mut message) = std::mem::replace(request, Request::Gone) else { return None };
+        let push = self.push.as_mut()?;
+        let Request::Unsent(message) = std::mem::replace(&mut push.request, Request::Gone) else {
+            return None;
+        };
         if channel.theirs.head_bytes(message.len()) == message.len() {
-            *is_whole = true;
+            push.is_whole = true;
             let mut block = Default::default();
-            put_request(&mut block, Some(*method), (*one_way, false), &message);
+            put_request(&mut block, Some(push.method), (push.one_way, false), &message);
             return Some(block.freeze());
         }
-        *request = Request::Sending(message.downgrade(), channel.message(seq, Leg::Request));
-        let (head, extent) =
-            orders.send((channel, config), (seq, Leg::Request), (deadline, is_lone), message);
-        Some(long_request(*method, *one_way, (&head, extent)))
+        let (head, extent) = announce(channel, config, &message);
+        let block = long_request(push.method, push.one_way, (&head, extent));
+        match if leased.is_some() { Leaving::new(message) } else { Err(message) } {
+            Ok(page) => {
+                push.request = Request::Paging(page, extent);
+                leased.map(|leased| page_request(block, leased.min(extent.length)))
+            }
+            Err(message) => {
+                push.send_in_bulk(channel, (seq, deadline, is_lone), (message, extent), orders);
+                Some(block)
+            }
+        }
+    }
+
+    /// Its request, if that is leaving as a page.
+    pub fn page(&mut self) -> Option<&mut Leaving> {
+        if let Request::Paging(page, _) = &mut self.push.as_mut()?.request { Some(page) } else { None }
+    }
+
+    /// Gives that page to the bulk lane, as the call `seq` with this `deadline`.
+    pub fn hand_over(&mut self, channel: &Channel, (seq, deadline): (Seq, Time), orders: &mut Orders) {
+        let Some(push) = &mut self.push else { return };
+        match std::mem::replace(&mut push.request, Request::Gone) {
+            Request::Paging(page, extent) => {
+                push.send_in_bulk(channel, (seq, deadline, false), (page.message, extent), orders);
+            }
+            other => push.request = other,
+        }
+    }
+}
+
+impl Push {
+    fn send_in_bulk(
+        &mut self,
+        channel: &Channel,
+        (seq, deadline, is_lone): (Seq, Time, bool),
+        (mut message, extent): (Payload, Extent),
+        orders: &mut Orders,
+    ) {
+        self.request = Request::Sending(message.downgrade(), channel.message(seq, Leg::Request));
+        orders.send(channel, (seq, Leg::Request), (deadline, is_lone), (message, extent));
+    }
+}
+
+impl Request {
+    /// Whether some of it has yet to leave.
+    fn is_sending(&self) -> bool {
+        match self {
+            Self::Sending(..) => true,
+            Self::Paging(page, _) => !page.has_sent_end(),
+            Self::Unsent(_) | Self::Gone => false,
+        }
     }
 }
 
@@ -432,7 +486,7 @@ impl<T> Caller<T> {
             bundle.fail(long.receiving(), &LOST, &mut self.calls, &mut self.counters);
         }
         let is_wanted = (bundle.open - bundle.cancelled).has(0) && !long.receiving().has(0);
-        if let Some(Push { request, spare, slot, is_whole, .. }) = &mut long.push {
+        if let Some(Push { request, spare, slot, is_whole, is_cut_short, .. }) = &mut long.push {
             *request = match std::mem::replace(request, Request::Gone) {
                 Request::Unsent(message) if !is_wanted => {
                     self.orders.discard(message);
@@ -443,13 +497,20 @@ impl<T> Caller<T> {
                     self.orders.push(Order::StopSending(name));
                     message.map_or(Request::Gone, Request::Unsent)
                 }
+                Request::Paging(page, _) if !is_wanted => {
+                    *is_cut_short = !page.has_sent_end() && !bundle.cancelled.is_empty();
+                    Request::Gone
+                }
+                Request::Paging(page, _) if has_returned => Request::Unsent(page.message),
                 request => request,
             };
             spare.take_if(|_| !is_wanted).into_iter().for_each(|spare| self.orders.discard(spare));
             if let (Request::Gone, Some(spare), true) = (&request, &spare, has_returned && !*is_whole) {
                 *request = Request::Unsent(spare.clone());
             }
-            if let Some(slot) = slot.take_if(|_| matches!(request, Request::Gone)) {
+            if let Some(slot) =
+                slot.take_if(|_| !matches!(request, Request::Unsent(_)) && !request.is_sending())
+            {
                 self.pushes.leave(slot, bundle.timing.left_at);
             }
             // A request that went whole is in the block.

@@ -101,6 +101,11 @@ impl Pushes {
         }
     }
 
+    /// Whether at most one push is out with this peer.
+    pub fn is_alone(&self, peer: PeerKey) -> bool {
+        self.windows.get(&peer).is_none_or(|window| window.out <= 1)
+    }
+
     /// Whether the next pass may have pushes to release.
     pub fn has_room(&self) -> bool {
         !self.opened.is_empty()

@@ -68,7 +68,7 @@ impl Forecast {
     #[inline]
     pub fn expects_page(&self, call: &NewCall) -> bool {
         let expected = self.directory.expectations.of(call, self.page_bytes.start - 1, false);
-        expected.is_some_and(|it| self.page_bytes.contains(&(it.bytes as usize)))
+        self.page_bytes.contains(&expected.map_or(0, |it| it.bytes as usize).max(call.body.len()))
     }
 }
 
@@ -140,14 +140,19 @@ impl<T> Express<T> {
     }
 
     /// Has pages that have no buffer of their own arrive in `memory`, and tells how many bytes of them its socket holds.
-    pub fn receive_pages_in(&mut self, memory: Box<dyn crate::Memory>, socket_bytes: usize) {
-        self.caller.receive_pages_in(memory, socket_bytes);
+    pub fn receive_pages_in(&mut self, memory: &(impl crate::Memory + Clone + 'static), socket_bytes: usize) {
+        self.caller.receive_pages_in(Box::new(memory.clone()), socket_bytes);
+        self.server.receive_pages_in(Box::new(memory.clone()), socket_bytes);
     }
 
     /// What it expects of pages.
     #[inline]
     pub fn paging(&self) -> Paging {
-        if self.does(Half::Calling) { self.caller.paging() } else { Paging::Idle }
+        match self.only {
+            Some(Half::Calling) => self.caller.paging(),
+            Some(Half::Serving) => self.server.paging(),
+            None => self.caller.paging().max(self.server.paging()),
+        }
     }
 
     /// From now on it is given the work of only this `half`, so a pass need not look at the other.

@@ -34,22 +34,17 @@ impl Orders {
         }
     }
 
-    /// Has the bulk lane send a message that is too long for the peer to take whole. Returns its head, and what announces the rest.
+    /// Has the bulk lane send a message that has been [announced](announce) with this `extent`.
     pub fn send(
         &mut self,
-        (channel, config): (&Channel, &Config),
+        channel: &Channel,
         (seq, leg): (Seq, Leg),
         (deadline, is_lone): (Time, bool),
-        message: Payload,
-    ) -> (Vec<u8>, Extent) {
-        let (length, mut head) = (message.len(), vec![0; channel.theirs.head_bytes(message.len())]);
-        message.read(0, &mut head);
-        channel.prepare_for(length, config);
-        let chunk_bytes = chunk_bytes_in(channel.packet_bytes());
-        let layout = Layout { length, head_bytes: head.len(), chunk_bytes };
+        (message, Extent { length, chunk_bytes }): (Payload, Extent),
+    ) {
+        let layout = Layout { length, head_bytes: channel.theirs.head_bytes(length), chunk_bytes };
         let described = LongMessage { is_lone, ..channel.describe(seq, leg, layout, deadline) };
         self.push(Order::Send(described.into(), message));
-        (head, Extent { length, chunk_bytes })
     }
 
     /// Has the bulk lane fetch the rest of a message.
@@ -57,6 +52,14 @@ impl Orders {
         // A copy, since a slice would keep a pool's whole block alive for as long as the message waits.
         self.push(Order::Receive { message: message.into(), head: head.to_vec().into(), into });
     }
+}
+
+/// The head of a `message` that is too long for the peer to take whole, and what announces the rest.
+pub fn announce(channel: &Channel, config: &Config, message: &Payload) -> (Vec<u8>, Extent) {
+    let (length, mut head) = (message.len(), vec![0; channel.theirs.head_bytes(message.len())]);
+    message.read(0, &mut head);
+    channel.prepare_for(length, config);
+    (head, Extent { length, chunk_bytes: chunk_bytes_in(channel.packet_bytes()) })
 }
 
 /// How a message that begins with `head` will arrive in `channel`.

@@ -22,7 +22,6 @@ pub struct Arriving {
     buffer: Option<Box<dyn Buffer>>,
     arrived: Ranges,
     arrived_bytes: usize,
-    /// Every byte below this has been asked for.
     granted: usize,
     granted_at: Time,
     repairs: u8,
@@ -66,6 +65,17 @@ impl Arriving {
             false => self.arrived.iter().map(|run| (run.end - run.start) as usize).sum(),
         };
         Ok(())
+    }
+
+    /// Every byte below this has been asked for.
+    #[inline]
+    pub fn granted(&self) -> usize {
+        self.granted
+    }
+
+    /// When bytes were last asked for.
+    pub fn granted_at(&self) -> Time {
+        self.granted_at
     }
 
     pub fn length(&self) -> usize {

@@ -4,15 +4,16 @@
 //! that may not hold, the bulk lane takes over, which ranks messages, plans for deadlines and rides out bad networks.
 
 mod assembly;
+mod departure;
 mod intake;
 mod window;
 
 use std::time::Duration;
 
 pub(super) use self::assembly::{Arriving, Repair};
+pub(super) use self::departure::Leaving;
 pub(super) use self::intake::{Intake, Shard};
 pub(super) use self::window::Window;
-use crate::payload::Payload;
 
 /// The longest page. A longer message gains more from the bulk lane's stripes than it loses by changing threads.
 pub const MAX_PAGE_BYTES: usize = 4 << 20;
@@ -26,6 +27,9 @@ pub(super) const PROMPT: Duration = Duration::from_millis(1);
 pub(super) const LAPSES_AFTER: Duration = Duration::from_millis(20);
 /// A message that has waited this long for credit shows a backlog. Its fairness grant then still comes within the aim of 100 ms.
 pub(super) const BACKLOG_AFTER: Duration = Duration::from_millis(40);
+/// A lease may be used for this long, and is for at most so many bytes. A grant for any more arrives while those are on their way.
+pub(super) const LEASE_LASTS: Duration = Duration::from_millis(50);
+pub(super) const MAX_LEASE_BYTES: usize = 2 * SEND_BYTES;
 /// Among waiting pages, each byte counts as a deadline that is so much later. So the shortest goes first, and none starves.
 pub(super) const DELAY_PER_BYTE: Duration = Duration::from_nanos(5);
 
@@ -39,9 +43,4 @@ pub enum Paging {
     Due,
     /// Further ones wait for credit. A new one would too, so it can as well wait for the next pass.
     Full,
-}
-
-/// Whether a long message can be sent as a page. Each of its pieces takes a frame, so they must not be tiny.
-pub(super) fn suits(message: &Payload) -> bool {
-    message.len() <= MAX_PAGE_BYTES && message.pieces().len() <= 8 + message.len() / 1_024
 }

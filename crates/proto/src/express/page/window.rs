@@ -69,6 +69,10 @@ impl Window {
         self.bytes = self.bytes.min(self.most_bytes);
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// Comes before credit is given while none is owed. Receivers that share a port tend to begin together, and what each has learned
     /// while the others were idle would overflow it. So a window that has met a limit starts again, as TCP's does (RFC 5681).
     pub fn restart_if_idle(&mut self, now: Time) {

@@ -5,6 +5,7 @@
 
 mod dormant;
 mod handoffs;
+mod pushes;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -49,6 +50,8 @@ pub struct Inbound {
     /// Where a successor will find the watermark.
     slot: Option<Slot>,
     member: Member,
+    /// Credit for one of its pages has lapsed, and no chunk has come since.
+    has_lapsed: bool,
 }
 
 #[derive(Default)]
@@ -74,6 +77,7 @@ impl Inbound {
             stored,
             slot,
             member: Member::default(),
+            has_lapsed: false,
         }
     }
 
@@ -121,6 +125,7 @@ impl Inbound {
                     served.grant(mask, from..to, way);
                 });
             }
+            Says::Chunk(place, echo) => return self.take_chunk(first, (place, echo), (data, waited), cx),
             Says::Ack { end } => {
                 self.change(first, cx, |served, way| {
                     let calls = (first, mask & served.in_bulk.sending);
@@ -269,6 +274,9 @@ impl Inbound {
     }
 
     fn answer_retry(&mut self, first: Seq, mask: Mask, asked: Asked, cx: &mut Context<'_>) {
+        if self.bundles.get(first).is_some_and(|served| served.in_bulk.push.is_some()) {
+            self.repair_page(first, asked, cx);
+        }
         let is_crossed = self.bundles.get(first).is_some_and(|served| served.is_crossed_by(asked));
         if !is_crossed || !self.unrecorded(first, mask).is_empty() {
             self.tell(first, mask, asked, cx);
@@ -315,6 +323,9 @@ impl Inbound {
             way.channel.prepare_for(bytes, way.cx.config);
             served.answer((answers, queued), may_keep, way);
             served.notify(running - served.running, way);
+            if std::mem::take(&mut served.in_bulk.was_pushed) {
+                served.offer_pages(way);
+            }
         });
     }
 

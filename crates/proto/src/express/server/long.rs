@@ -2,13 +2,16 @@
 //!
 //! What must stay true: whatever the bulk lane has been asked to do is finished or called off when the bundle is freed.
 
+use bytes::Bytes;
+
 use super::crowd::Ticket;
 use super::pages::Pages;
 use crate::express::channel::Channel;
 use crate::express::outbox::orders::Orders;
-use crate::express::page::Shard;
+use crate::express::page::{Arriving, Shard};
 use crate::handoff::{Leg, Order};
 use crate::units::{Method, Seq, Time};
+use crate::wire::bulk::Layout;
 use crate::wire::bundle::Mask;
 
 /// Roughly what the bulk lane keeps for a message that is waiting its turn.
@@ -23,6 +26,38 @@ pub struct Push {
     pub start_by: Time,
     pub _ticket: Ticket,
     pub _shard: Option<Shard>,
+    pub carriage: Carriage,
+}
+
+/// How a long request comes.
+pub enum Carriage {
+    Bulk,
+    Page(Box<Page>),
+    /// It was offered as a page, and its caller has been told to give it to the bulk lane.
+    HandedOver,
+}
+
+pub struct Page {
+    pub arriving: Arriving,
+    /// What the bulk lane would need to take it over.
+    pub head: Bytes,
+    pub layout: Layout,
+    /// Its credit no longer counts.
+    pub has_lapsed: bool,
+}
+
+impl Push {
+    /// The memory that it takes, and the bytes of it that count against the window for pages.
+    #[inline]
+    pub fn bytes(&self) -> (usize, usize) {
+        match &self.carriage {
+            Carriage::Page(page) if page.arriving.granted() > 0 => (
+                IN_BULK_BYTES + page.arriving.length(),
+                if page.has_lapsed { 0 } else { page.arriving.owed() },
+            ),
+            _ => (IN_BULK_BYTES, 0),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -31,6 +66,8 @@ pub struct InBulk {
     /// The calls whose responses are being sent, by the bulk lane or as pages.
     pub sending: Mask,
     pub pages: Option<Box<Pages>>,
+    /// Its request was long, and has come whole.
+    pub was_pushed: bool,
 }
 
 impl InBulk {
@@ -39,10 +76,24 @@ impl InBulk {
         if self.push.is_some() { Mask::of(0) } else { Mask::NONE }
     }
 
+    /// Its request, if that is arriving as a page.
+    #[inline]
+    pub fn page(&mut self) -> Option<&mut Page> {
+        if let Carriage::Page(page) = &mut self.push.as_mut()?.carriage { Some(page) } else { None }
+    }
+
+    /// Takes that page out, and leaves `carriage` in its place.
+    pub fn take_page(&mut self, carriage: Carriage) -> Option<Box<Page>> {
+        self.page()?;
+        let before = std::mem::replace(&mut self.push.as_mut()?.carriage, carriage);
+        if let Carriage::Page(page) = before { Some(page) } else { None }
+    }
+
     /// Calls off the messages of these `calls`, of the bundle that begins with `first`.
     #[inline]
     pub fn stop(&mut self, (first, calls): (Seq, Mask), channel: &Channel, orders: &mut Orders) {
-        if self.push.take_if(|_| calls.has(0)).is_some() {
+        if self.push.take_if(|_| calls.has(0)).is_some_and(|push| !matches!(push.carriage, Carriage::Page(_)))
+        {
             orders.push(Order::StopReceiving(channel.message(first, Leg::Request)));
         }
         for index in (self.sending & calls).indexes() {

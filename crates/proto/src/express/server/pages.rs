@@ -1,6 +1,4 @@
 //! The responses of one bundle that its server sends as pages (rules E2 and E3).
-//!
-//! What must stay true: no byte of a page leaves unless a grant has asked for it.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -8,13 +6,10 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::served::{Asked, Served, Way};
-use crate::express::page::{self, PROMPT};
+use crate::express::page::{Leaving, PROMPT};
 use crate::payload::Payload;
 use crate::units::{Seq, Time};
 use crate::wire::bundle::Mask;
-
-/// However it is asked for, a page leaves at most so many times over.
-const MOST_COPIES: usize = 3;
 
 /// A bundle has this once its caller has offered to take pages.
 #[derive(Default)]
@@ -28,12 +23,10 @@ pub struct Pages {
 
 struct Page {
     index: usize,
-    response: Payload,
+    response: Leaving,
     /// How long its request waited for its handler, and for its answer.
     queued: Duration,
     served: Duration,
-    /// How many more bytes may leave.
-    budget: usize,
     asked_at: Time,
 }
 
@@ -43,7 +36,7 @@ impl Pages {
         let Page { response, queued, .. } =
             self.kept.swap_remove(self.kept.iter().position(|it| it.index == index)?);
         self.calls -= Mask::of(index);
-        Some((response, queued))
+        Some((response.message, queued))
     }
 
     /// The memory that it takes, beside the responses themselves.
@@ -58,14 +51,15 @@ impl Pages {
 }
 
 impl Page {
-    fn send(&mut self, (first, asked): (Seq, Asked), bytes: Range<usize>, way: &mut Way<'_, '_>) {
-        let end = bytes.end.min(self.response.len());
-        let bytes = bytes.start.min(end)..end;
-        let Some(budget) = self.budget.checked_sub(bytes.len()) else { return };
-        (self.budget, self.asked_at) = (budget, way.cx.now);
-        way.cx.counters.page_bytes_sent += bytes.len() as u64;
-        let echo = asked.echo(way.cx.now, self.queued, self.served);
-        way.cx.outbox.send_chunks(way.channel, (first, self.index), (&self.response, bytes), echo);
+    fn send(
+        &mut self,
+        (first, asked): (Seq, Asked),
+        bytes: Range<usize>,
+        Way { channel, cx }: &mut Way<'_, '_>,
+    ) {
+        let echo = asked.echo(cx.now, self.queued, self.served);
+        self.response.send((channel, first, self.index), (bytes, Some(echo)), (cx.outbox, cx.counters));
+        self.asked_at = cx.now;
     }
 }
 
@@ -87,11 +81,15 @@ impl Served {
         (index, response, queued): (usize, Payload, Duration),
         way: &mut Way<'_, '_>,
     ) -> Option<Payload> {
-        let suits = page::suits(&response) && way.channel.is_validated();
-        let Some(pages) = self.in_bulk.pages.as_mut().filter(|_| suits) else { return Some(response) };
+        let Some(pages) = self.in_bulk.pages.as_mut().filter(|_| way.channel.is_validated()) else {
+            return Some(response);
+        };
         way.channel.prepare_for(response.len(), way.cx.config);
-        let (served, budget) = (way.cx.now - self.accepted_at, MOST_COPIES * response.len());
-        let mut page = Page { index, response, queued, served, budget, asked_at: way.cx.now };
+        let (served, asked_at) = (way.cx.now - self.accepted_at, way.cx.now);
+        let mut page = match Leaving::new(response) {
+            Ok(response) => Page { index, response, queued, served, asked_at },
+            Err(response) => return Some(response),
+        };
         page.send((self.first, self.asked), 0..if served <= PROMPT { pages.credit } else { 0 }, way);
         pages.kept.push(page);
         pages.calls |= Mask::of(index);

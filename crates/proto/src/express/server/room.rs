@@ -35,6 +35,8 @@ pub struct Tally {
     pub unfinished: usize,
     /// The bundles with an accepted call whose end the caller has yet to acknowledge.
     pub unacknowledged: usize,
+    /// The bytes of pages that have been asked for, and have not come.
+    pub owed_bytes: usize,
 }
 
 impl Tally {

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use zerocopy::IntoBytes;
 
 use crate::crypto::{TRAILER_BYTES, TokenKey};
-use crate::express::block::{Extent, long_request, long_response, put_request};
+use crate::express::block::{Extent, long_request, long_response, page_request, put_request};
 use crate::express::channel::{Addressing, Channel};
 use crate::express::channel_of;
 use crate::express::return_address::ReturnAddress;
@@ -183,9 +183,12 @@ impl Member {
                 from: self.pick([0, 9_000, 1 << 31]),
                 to: self.pick([0, 20_000, 1 << 31]),
             },
+            6 => self.chunk(now, &mut data),
             5 => {
                 let block =
                     long_request(Method(self.pick([0, 50_000])), self.rng.bool(), (&[7; 64], self.extent()));
+                let leased = self.pick([0, 300, 1 << 31]);
+                let block = if self.rng.bool() { page_request(block, leased) } else { block };
                 mask = self.pick([Mask(1), Mask(1), mask]);
                 Says::Requests(self.this_try(now, first), self.piece(&block, &mut data))
             }
@@ -210,6 +213,16 @@ impl Member {
         (Frame { first, mask, says }, data)
     }
 
+    fn chunk(&mut self, now: Time, data: &mut Vec<u8>) -> Says {
+        data.resize(self.pick([0, 1, 300]), 7);
+        let ([waited, held], length) = ([(); 2].map(|()| self.span()), self.extent().length);
+        let echo =
+            Echo { stamp: self.stamp(now), waited, queued: held, served: held, held, clock: self.time(now) };
+        let place =
+            Place { length: self.pick([0, 1, 300, length, length]), offset: self.pick([0, 1, 19_700]) };
+        Says::Chunk(place, self.rng.bool().then_some(echo))
+    }
+
     fn servers_frame(&mut self, now: Time) -> (Frame, Vec<u8>) {
         let seen = self.rng.choice(&self.bundles[self.bundles.len().saturating_sub(4)..]).copied();
         let (first, open) = seen.unwrap_or_default();
@@ -219,7 +232,15 @@ impl Member {
         let says = match self.rng.u8(..12) {
             8 => {
                 let window = Says::PushWindow(self.pick([0, 1, 100_000]));
-                self.pick([Says::Closed, Says::Draining, window])
+                let grant = Says::Grant { stamp: echo.stamp, from: 0, to: self.pick([1, 1 << 31]) };
+                self.pick([
+                    Says::Closed,
+                    Says::Draining,
+                    window,
+                    grant,
+                    Says::Lease(1 << 31),
+                    Says::Fetch(echo.stamp, Gap::ALL),
+                ])
             }
             9 => {
                 data.resize(self.rng.usize(..100), 0);
@@ -229,14 +250,7 @@ impl Member {
                 let block = long_response(&[7; 64], self.extent());
                 Says::Answers(echo, self.piece(&block, &mut data))
             }
-            11 => {
-                data.resize(self.pick([0, 1, 300]), 7);
-                let place = Place {
-                    length: self.pick([0, 1, 300, 20_000, 1 << 31]),
-                    offset: self.pick([0, 1, 19_700]),
-                };
-                Says::Chunk(place, self.rng.bool().then_some(echo))
-            }
+            11 => self.chunk(now, &mut data),
             0..4 => Says::Status { echo, lacks: self.gap(), working: self.mask(), answered: self.mask() },
             _ => {
                 let mut block = Vec::new();

@@ -5,10 +5,11 @@
 
 use bytes::Bytes;
 
+use super::pushes::fetch;
 use super::{Context, Inbound};
-use crate::express::block::parse_long_request;
+use crate::express::block::{leased_bytes, parse_long_request};
 use crate::express::outbox::orders::layout;
-use crate::express::server::long::Push;
+use crate::express::server::long::{Carriage, Push};
 use crate::express::server::served::{Asked, Served};
 use crate::express::server::work::{Announced, BundleId, Requests};
 use crate::failure::Verdict;
@@ -24,7 +25,7 @@ impl Inbound {
         &mut self,
         (first, mask): (Seq, Mask),
         block: &Bytes,
-        Try { start_by, is_idempotent, .. }: Try,
+        Try { start_by, is_idempotent, is_copy, .. }: Try,
         cx: &mut Context<'_>,
     ) -> Result<(), Dropped> {
         let (method, one_way, head, extent) = parse_long_request(block)?;
@@ -37,19 +38,40 @@ impl Inbound {
         if !cx.admission.takes_all(cx.room.may_accept_long(self.tally())) {
             return self.refuse((first, mask), (deadline, asked), cx.admission.refusal(), cx);
         }
+        let mut is_on_its_way = false;
         // It could be whole just after so early a `start_by`, and before its caller had stated a better one (rule D4).
         if start_by - cx.now >= (deadline - cx.now) / 2 {
             self.record(first, mask, cx.room)?;
-            let message = self.channel.describe(first, Leg::Request, layout, deadline);
-            let _ticket = cx.crowd.enter(&mut self.member);
-            let _shard = cx.intake.begin(extent.length);
-            self.state_window(asked, cx);
+            // What followed the first try of its head may have been lost with that.
+            let leased = leased_bytes(block).map(|bytes| if is_copy { 0 } else { bytes });
+            let page =
+                |leased| self.take_page((first, deadline), (block.slice_ref(head), layout), leased, cx);
+            let carriage = match leased.map(page) {
+                Some(Some(page)) => Carriage::Page(page),
+                offered => {
+                    cx.work.orders.receive(
+                        self.channel.describe(first, Leg::Request, layout, deadline),
+                        head,
+                        None,
+                    );
+                    if offered.is_some() { Carriage::HandedOver } else { Carriage::Bulk }
+                }
+            };
+            // The answer is all that such a caller needs to hear.
+            is_on_its_way = matches!(&carriage, Carriage::Page(page) if page.arriving.wanted() == 0);
+            let (_ticket, _shard) = (cx.crowd.enter(&mut self.member), cx.intake.begin(extent.length));
+            cx.credit.on_push(cx.now, self.channel.id);
+            if !is_on_its_way {
+                self.state_window(asked, cx);
+            }
             self.change(first, cx, |served, way| {
+                if matches!(carriage, Carriage::HandedOver) {
+                    fetch(first, way);
+                }
                 (served.running, served.accepted_at) = (served.running | mask, way.cx.now);
                 served.in_bulk.push =
-                    Some(Push { method, one_way, is_idempotent, start_by, _ticket, _shard }.into());
+                    Some(Push { method, one_way, is_idempotent, start_by, _ticket, _shard, carriage }.into());
             });
-            cx.work.orders.receive(message, head, None);
             cx.work.announced.push(Announced {
                 id: BundleId { channel: self.channel.id, first },
                 peer: self.channel.callers_address(),
@@ -59,7 +81,9 @@ impl Inbound {
                 bytes: extent.length,
             });
         }
-        self.tell(first, mask, asked, cx);
+        if !is_on_its_way {
+            self.tell(first, mask, asked, cx);
+        }
         Ok(())
     }
 
@@ -78,6 +102,27 @@ impl Inbound {
         cx.outbox.reply(&self.channel, |outbox| outbox.say(self.channel.id, Priority::TOP, window));
     }
 
+    /// Takes the whole `body` of a request that has been announced.
+    pub(super) fn finish_push(&mut self, first: Seq, body: Bytes, cx: &mut Context<'_>) {
+        let push = self.change(first, cx, |served, _| {
+            served.in_bulk.was_pushed = true;
+            served.in_bulk.push.take()
+        });
+        let Some(push) = push.flatten() else { return };
+        let Push { method, one_way, is_idempotent, start_by, .. } = *push;
+        cx.crowd.on_received(cx.now);
+        // The goodbye has said that it would never run.
+        let refusal = cx.admission.has_closed().then_some(Verdict::Draining);
+        let is_late = cx.now >= start_by.min(self.bundles[first].deadline);
+        if let Some(verdict) = refusal.or(is_late.then_some(Verdict::Expired)) {
+            cx.work.orders.discard(body);
+            self.change(first, cx, |served, way| served.judge(Mask::of(0), verdict, way));
+        } else {
+            let requests = Requests::Long { method, one_way, body };
+            self.accept((first, Mask::of(0), requests), (start_by, is_idempotent), cx);
+        }
+    }
+
     /// Takes the bulk lane's report on the request or the response of the call with this number. Gives it back if it no longer matters.
     pub fn handle_report(&mut self, seq: Seq, report: Report, cx: &mut Context<'_>) -> Option<Report> {
         if let Report::Relay(packet) = report {
@@ -93,21 +138,9 @@ impl Inbound {
         let is_arriving = self.bundles[first].in_bulk.arriving() == call;
         let verdict = match report {
             Report::Received(body) if is_arriving => {
-                let Push { method, one_way, is_idempotent, start_by, .. } =
-                    *self.change(first, cx, |served, _| served.in_bulk.push.take())??;
-                cx.crowd.on_received(cx.now);
-                let took = cx.now - self.bundles[first].accepted_at;
-                cx.intake.on_message(cx.now, took, &self.channel);
-                // The goodbye has said that it would never run.
-                let refusal = cx.admission.has_closed().then_some(Verdict::Draining);
-                let is_late = cx.now >= start_by.min(self.bundles[first].deadline);
-                let Some(verdict) = refusal.or(is_late.then_some(Verdict::Expired)) else {
-                    let requests = Requests::Long { method, one_way, body };
-                    self.accept((first, call, requests), (start_by, is_idempotent), cx);
-                    return None;
-                };
-                cx.work.orders.discard(body);
-                verdict
+                cx.intake.on_message(cx.now, cx.now - self.bundles[first].accepted_at, &self.channel);
+                self.finish_push(first, body, cx);
+                return None;
             }
             Report::Refused { retry_after } if is_arriving => Verdict::Overloaded { retry_after },
             Report::Blocked if is_arriving => Verdict::Blocked,
