@@ -323,7 +323,8 @@ impl Inbound {
             way.channel.prepare_for(bytes, way.cx.config);
             served.answer((answers, queued), may_keep, way);
             served.notify(running - served.running, way);
-            if std::mem::take(&mut served.in_bulk.was_pushed) {
+            // A call whose response takes the bulk lane changes threads in any case.
+            if std::mem::take(&mut served.in_bulk.was_pushed) && served.in_bulk.sending.is_empty() {
                 served.offer_pages(way);
             }
         });
