@@ -97,9 +97,21 @@ pub fn page_request(long_request: Bytes, leased: usize) -> Bytes {
     block.into()
 }
 
-/// Those bytes, if the block of a long request is a page's.
+/// The inverse of that.
+pub fn no_page_request(page_request: &[u8]) -> Bytes {
+    let mut block = page_request[..page_request.len() - size_of::<u32>()].to_vec();
+    block[0] &= !IS_PAGE;
+    block.into()
+}
+
+/// Whether the block that starts so offers a page.
+pub fn is_page(start: &[u8]) -> bool {
+    start.first().is_some_and(|flags| flags & IS_PAGE != 0)
+}
+
+/// The leased bytes, if the block of a long request is a page's.
 pub fn leased_bytes(block: &[u8]) -> Option<usize> {
-    block.last_chunk().filter(|_| block[0] & IS_PAGE != 0).map(|&leased| u32::from_be_bytes(leased) as usize)
+    block.last_chunk().filter(|_| is_page(block)).map(|&leased| u32::from_be_bytes(leased) as usize)
 }
 
 /// A long request's method, whether it is one-way, and its head.

@@ -139,7 +139,7 @@ fn a_backlog_of_pushes_goes_to_the_scheduler_and_pages_return_after_it() {
     push_all(&mut network, &[1 << 20; 220]);
     let before = counters(&network).pages_received;
     assert!((20..60).contains(&before) && network.longest_stall < 100 * MS, "{before}");
-    network.run(200 * MS);
+    network.run(600 * MS);
     (0..2).for_each(|_| _ = push_all(&mut network, &[1 << 20]));
     assert_eq!(counters(&network).pages_received, before + 1);
     network.assert_nothing_is_left();

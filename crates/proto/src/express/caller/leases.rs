@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Caller;
 use super::bundle::{Bundle, PeerKey, Stage};
+use crate::express::block::no_page_request;
 use crate::express::page::{LEASE_LASTS, MAX_LEASE_BYTES};
 use crate::units::{Seq, Time};
 use crate::wire::bundle::{Echo, Says};
@@ -51,12 +52,19 @@ impl<T> Caller<T> {
                 (from..to, Some(echo)),
                 (&mut self.outbox, &mut self.counters),
             );
-            flight.on_page(now, true);
         } else {
             link.lease = None;
             long.hand_over(&link.channel, (first, class.deadline), &mut self.orders);
+            flight.block = no_page_request(&flight.block);
         }
         self.free_if_ended(key, false);
+        self.with_flight(now, key, |flight, sender| {
+            if matches!(says, Says::Fetch(..)) {
+                // This sends the new head.
+                flight.probe(sender);
+            }
+            flight.on_page(now, true);
+        });
         self.set_timer(now, key);
     }
 }

@@ -116,6 +116,10 @@ impl Arriving {
         from..self.granted
     }
 
+    pub fn is_given_up(&self) -> bool {
+        self.is_given_up
+    }
+
     pub fn give_up(&mut self) {
         self.is_given_up = true;
     }

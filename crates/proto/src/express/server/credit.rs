@@ -17,7 +17,7 @@ pub struct Credit {
     waiting: BTreeSet<(Time, BundleId)>,
     /// The same by when they came. Some may no longer wait.
     entered: VecDeque<(Time, (Time, BundleId))>,
-    /// The pages that have been given credit, and when.
+    /// The pages that have been given credit or fetched, and when.
     asked: VecDeque<(Time, BundleId)>,
     /// The channel that has pushed last, and until when a lease of its might still be used.
     pusher: (SessionId, Time),
@@ -41,7 +41,7 @@ impl Credit {
         self.entered.push_back((now, place));
     }
 
-    /// Takes a page whose bytes have been asked for.
+    /// Takes a page that has been given credit, or has been fetched.
     pub fn on_asked(&mut self, now: Time, id: BundleId) {
         self.asked.push_back((now, id));
     }
@@ -63,16 +63,13 @@ impl Credit {
 
     #[inline]
     pub fn poll_timeout(&self) -> Time {
-        if self.waiting.is_empty() {
-            return Time::NEVER;
-        }
         let lapses_at = self.asked.front().map_or(Time::NEVER, |&(at, _)| at + LAPSES_AFTER);
         lapses_at.min(self.entered.front().map_or(Time::NEVER, |&(at, _)| at + BACKLOG_AFTER))
     }
 
     #[inline]
     pub fn is_idle(&self) -> bool {
-        self.waiting.is_empty() && self.asked.is_empty()
+        self.entered.is_empty() && self.waiting.is_empty() && self.asked.is_empty()
     }
 }
 
@@ -89,12 +86,16 @@ impl Server {
         if self.account.tally().owed_bytes > 0 { Paging::Due } else { Paging::Idle }
     }
 
-    /// Gives the waiting pages what the window allows, or hands them to the bulk lane if the endpoint no longer takes pages.
+    /// Gives the waiting pages what the window allows, or gives them up if the endpoint no longer takes pages.
     pub(super) fn give_credit(&mut self, now: Time, read: Read) {
-        while let Some((at, id)) =
-            self.credit.asked.pop_front_if(|(at, _)| read.fires(*at + LAPSES_AFTER).is_some())
-        {
-            self.with_inbound(now, id.channel, |inbound, cx| inbound.lapse(id.first, at, cx));
+        while let Some(&(at, id)) = self.credit.asked.front() {
+            if self.channels.get(&id.channel).is_some_and(|inbound| inbound.has_page(id.first)) {
+                if read.fires(at + LAPSES_AFTER).is_none() {
+                    break;
+                }
+                self.with_inbound(now, id.channel, |inbound, cx| inbound.lapse(id.first, at, cx));
+            }
+            self.credit.asked.pop_front();
         }
         let Credit { waiting, entered, .. } = &mut self.credit;
         while let Some((at, place)) =
@@ -104,8 +105,7 @@ impl Server {
                 self.intake.on_wait(now, now - at);
             }
         }
-        let (is_open, owed) =
-            (self.intake.is_open(now, self.crowd.is_limited(now)), self.account.tally().owed_bytes);
+        let (is_open, owed) = (self.intake.is_open(now, false), self.account.tally().owed_bytes);
         if self.credit.waiting.is_empty() || is_open && !self.credit.window.has_room(owed) {
             return;
         }

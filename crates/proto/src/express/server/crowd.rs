@@ -85,11 +85,6 @@ impl Crowd {
         is_limited.then_some(share.max(LEAST_PUSH_WINDOW))
     }
 
-    /// Whether callers are being asked to hold pushes back.
-    pub fn is_limited(&self, now: Time) -> bool {
-        now < self.limits_until
-    }
-
     /// A request has become whole.
     pub fn on_received(&mut self, now: Time) {
         self.roll(now);

@@ -50,8 +50,6 @@ pub struct Inbound {
     /// Where a successor will find the watermark.
     slot: Option<Slot>,
     member: Member,
-    /// Credit for one of its pages has lapsed, and no chunk has come since.
-    has_lapsed: bool,
 }
 
 #[derive(Default)]
@@ -77,7 +75,6 @@ impl Inbound {
             stored,
             slot,
             member: Member::default(),
-            has_lapsed: false,
         }
     }
 
@@ -161,6 +158,7 @@ impl Inbound {
             if piece.offset == 0 {
                 cx.counters.requests_repeated += u64::from(is_copy) * (mask - fresh).len() as u64;
                 self.restate(first, (this_try, asked), cx);
+                self.hand_over_page(first, data, cx);
                 self.answer_retry(first, mask, asked, cx);
             }
             return Ok(());
@@ -274,7 +272,7 @@ impl Inbound {
     }
 
     fn answer_retry(&mut self, first: Seq, mask: Mask, asked: Asked, cx: &mut Context<'_>) {
-        if self.bundles.get(first).is_some_and(|served| served.in_bulk.push.is_some()) {
+        if self.has_page(first) {
             self.repair_page(first, asked, cx);
         }
         let is_crossed = self.bundles.get(first).is_some_and(|served| served.is_crossed_by(asked));
@@ -324,7 +322,7 @@ impl Inbound {
             served.answer((answers, queued), may_keep, way);
             served.notify(running - served.running, way);
             // A call whose response takes the bulk lane changes threads in any case.
-            if std::mem::take(&mut served.in_bulk.was_pushed) && served.in_bulk.sending.is_empty() {
+            if std::mem::take(&mut served.in_bulk.earns_lease) && served.in_bulk.sending.is_empty() {
                 served.offer_pages(way);
             }
         });

@@ -26,35 +26,28 @@ pub struct Push {
     pub start_by: Time,
     pub _ticket: Ticket,
     pub _shard: Option<Shard>,
-    pub carriage: Carriage,
+    /// `None` once the bulk lane has it.
+    pub page: Option<Box<Page>>,
 }
 
-/// How a long request comes.
-pub enum Carriage {
-    Bulk,
-    Page(Box<Page>),
-    /// It was offered as a page, and its caller has been told to give it to the bulk lane.
-    HandedOver,
-}
-
+/// A request that its caller has offered as a page. If that has been given up, it waits to be announced for the bulk lane.
 pub struct Page {
     pub arriving: Arriving,
     /// What the bulk lane would need to take it over.
     pub head: Bytes,
     pub layout: Layout,
-    /// Its credit no longer counts.
-    pub has_lapsed: bool,
+    /// How often its caller has been told to give it to the bulk lane.
+    pub fetches: u8,
 }
 
 impl Push {
     /// The memory that it takes, and the bytes of it that count against the window for pages.
     #[inline]
     pub fn bytes(&self) -> (usize, usize) {
-        match &self.carriage {
-            Carriage::Page(page) if page.arriving.granted() > 0 => (
-                IN_BULK_BYTES + page.arriving.length(),
-                if page.has_lapsed { 0 } else { page.arriving.owed() },
-            ),
+        match &self.page {
+            Some(page) if page.arriving.granted() > 0 => {
+                (IN_BULK_BYTES + page.arriving.length(), page.arriving.owed())
+            }
             _ => (IN_BULK_BYTES, 0),
         }
     }
@@ -66,8 +59,8 @@ pub struct InBulk {
     /// The calls whose responses are being sent, by the bulk lane or as pages.
     pub sending: Mask,
     pub pages: Option<Box<Pages>>,
-    /// Its request was long, and has come whole.
-    pub was_pushed: bool,
+    /// Its request was long, and came so quickly that its caller's next may be a page.
+    pub earns_lease: bool,
 }
 
 impl InBulk {
@@ -79,21 +72,13 @@ impl InBulk {
     /// Its request, if that is arriving as a page.
     #[inline]
     pub fn page(&mut self) -> Option<&mut Page> {
-        if let Carriage::Page(page) = &mut self.push.as_mut()?.carriage { Some(page) } else { None }
-    }
-
-    /// Takes that page out, and leaves `carriage` in its place.
-    pub fn take_page(&mut self, carriage: Carriage) -> Option<Box<Page>> {
-        self.page()?;
-        let before = std::mem::replace(&mut self.push.as_mut()?.carriage, carriage);
-        if let Carriage::Page(page) = before { Some(page) } else { None }
+        self.push.as_mut()?.page.as_deref_mut()
     }
 
     /// Calls off the messages of these `calls`, of the bundle that begins with `first`.
     #[inline]
     pub fn stop(&mut self, (first, calls): (Seq, Mask), channel: &Channel, orders: &mut Orders) {
-        if self.push.take_if(|_| calls.has(0)).is_some_and(|push| !matches!(push.carriage, Carriage::Page(_)))
-        {
+        if self.push.take_if(|_| calls.has(0)).is_some_and(|push| push.page.is_none()) {
             orders.push(Order::StopReceiving(channel.message(first, Leg::Request)));
         }
         for index in (self.sending & calls).indexes() {

@@ -5,11 +5,11 @@
 
 use bytes::Bytes;
 
-use super::pushes::fetch;
 use super::{Context, Inbound};
 use crate::express::block::{leased_bytes, parse_long_request};
 use crate::express::outbox::orders::layout;
-use crate::express::server::long::{Carriage, Push};
+use crate::express::page::BACKLOG_AFTER;
+use crate::express::server::long::Push;
 use crate::express::server::served::{Asked, Served};
 use crate::express::server::work::{Announced, BundleId, Requests};
 use crate::failure::Verdict;
@@ -44,33 +44,27 @@ impl Inbound {
             self.record(first, mask, cx.room)?;
             // What followed the first try of its head may have been lost with that.
             let leased = leased_bytes(block).map(|bytes| if is_copy { 0 } else { bytes });
-            let page =
-                |leased| self.take_page((first, deadline), (block.slice_ref(head), layout), leased, cx);
-            let carriage = match leased.map(page) {
-                Some(Some(page)) => Carriage::Page(page),
-                offered => {
-                    cx.work.orders.receive(
-                        self.channel.describe(first, Leg::Request, layout, deadline),
-                        head,
-                        None,
-                    );
-                    if offered.is_some() { Carriage::HandedOver } else { Carriage::Bulk }
-                }
-            };
-            // The answer is all that such a caller needs to hear.
-            is_on_its_way = matches!(&carriage, Carriage::Page(page) if page.arriving.wanted() == 0);
+            let page = leased
+                .map(|leased| self.take_page((first, deadline), (block.slice_ref(head), layout), leased, cx));
+            // The answer, or a fetch, is all that such a caller needs to hear.
+            is_on_its_way = page.as_ref().is_some_and(|page| page.arriving.wanted() == 0);
+            if page.is_none() {
+                cx.work.orders.receive(
+                    self.channel.describe(first, Leg::Request, layout, deadline),
+                    head,
+                    None,
+                );
+            }
             let (_ticket, _shard) = (cx.crowd.enter(&mut self.member), cx.intake.begin(extent.length));
             cx.credit.on_push(cx.now, self.channel.id);
             if !is_on_its_way {
                 self.state_window(asked, cx);
             }
             self.change(first, cx, |served, way| {
-                if matches!(carriage, Carriage::HandedOver) {
-                    fetch(first, way);
-                }
                 (served.running, served.accepted_at) = (served.running | mask, way.cx.now);
                 served.in_bulk.push =
-                    Some(Push { method, one_way, is_idempotent, start_by, _ticket, _shard, carriage }.into());
+                    Some(Push { method, one_way, is_idempotent, start_by, _ticket, _shard, page }.into());
+                served.fetch_if_given_up(way);
             });
             cx.work.announced.push(Announced {
                 id: BundleId { channel: self.channel.id, first },
@@ -104,8 +98,8 @@ impl Inbound {
 
     /// Takes the whole `body` of a request that has been announced.
     pub(super) fn finish_push(&mut self, first: Seq, body: Bytes, cx: &mut Context<'_>) {
-        let push = self.change(first, cx, |served, _| {
-            served.in_bulk.was_pushed = true;
+        let push = self.change(first, cx, |served, way| {
+            served.in_bulk.earns_lease = way.cx.now < served.accepted_at + BACKLOG_AFTER;
             served.in_bulk.push.take()
         });
         let Some(push) = push.flatten() else { return };

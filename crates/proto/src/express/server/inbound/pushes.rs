@@ -1,6 +1,7 @@
 //! The requests that reach a channel as pages: their chunks, their credit and their repair (rules E6 and E7).
 //!
-//! What must stay true: a request is the bulk lane's or is a page, and never both. One that has been handed over stays there.
+//! What must stay true: a request is the bulk lane's or is a page, and never both. A page that has been given up never becomes
+//! whole, and the bulk lane asks for it only once its caller has said that its own bulk lane has it.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -8,8 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::{Context, Inbound};
-use crate::express::page::{Arriving, MAX_LEASE_BYTES, NEAR, Repair};
-use crate::express::server::long::{Carriage, Page};
+use crate::express::block::is_page;
+use crate::express::page::{Arriving, BACKLOG_AFTER, MAX_LEASE_BYTES, NEAR, Repair};
+use crate::express::server::long::Page;
 use crate::express::server::room::Tally;
 use crate::express::server::served::{Asked, Served, Way};
 use crate::express::server::work::BundleId;
@@ -20,29 +22,57 @@ use crate::wire::bulk::Layout;
 use crate::wire::bundle::{Echo, Frame, Mask, Place, Says};
 use crate::wire::fields::{Gap, Stamp};
 
+/// After so many fetches of one page, only its caller's probes draw more.
+const MAX_FETCHES: u8 = 4;
+
 impl Inbound {
-    /// Takes the `head` of a request that its caller offers as a page, and of which so many `leased` bytes follow. `None` if it has
-    /// to take the bulk lane.
+    /// Takes the `head` of a request that its caller offers as a page, and of which so many `leased` bytes follow. The page is
+    /// given up at once if it has to take the bulk lane.
     pub(super) fn take_page(
         &self,
         (first, deadline): (Seq, Time),
         (head, layout): (Bytes, Layout),
         leased: usize,
         cx: &mut Context<'_>,
-    ) -> Option<Box<Page>> {
+    ) -> Box<Page> {
         let (id, length, tally) = (BundleId { channel: self.channel.id, first }, layout.length, self.tally());
         let fits = length <= cx.config.max_page_bytes()
             && leased <= MAX_LEASE_BYTES
             && cx.room.may_accept(Tally { bytes: tally.bytes + length, ..tally });
-        (fits && (leased >= length || cx.takes_pages())).then_some(())?;
-        if leased > 0 {
+        let is_taken = fits && (leased >= length || cx.takes_pages());
+        let mut arriving = Arriving::new(length, None, (if is_taken { leased } else { 0 }, cx.now));
+        if !is_taken {
+            arriving.give_up();
+        }
+        if arriving.owed() > 0 {
             cx.credit.on_asked(cx.now, id);
         }
-        if leased < length {
-            cx.credit.want(cx.now, id, (deadline, length - leased));
+        if arriving.wanted() > 0 {
+            cx.credit.want(cx.now, id, (deadline, arriving.wanted()));
         }
-        let arriving = Arriving::new(length, None, (leased, cx.now));
-        Some(Page { arriving, head, layout, has_lapsed: false }.into())
+        Page { arriving, head, layout, fetches: 0 }.into()
+    }
+
+    /// Whether a bundle's request is a page that has yet to come.
+    pub fn has_page(&self, first: Seq) -> bool {
+        self.bundles
+            .get(first)
+            .and_then(|served| served.in_bulk.push.as_ref())
+            .is_some_and(|it| it.page.is_some())
+    }
+
+    /// Takes a copy of the start of a `block` that has been recorded. If that announces a page anew as an ordinary long request,
+    /// has the bulk lane fetch all of it.
+    pub(super) fn hand_over_page(&mut self, first: Seq, block: &[u8], cx: &mut Context<'_>) {
+        if is_page(block) || !self.has_page(first) {
+            return;
+        }
+        self.change(first, cx, |served, way| {
+            let page = served.in_bulk.push.as_mut()?.page.take()?;
+            let message = way.channel.describe(first, Leg::Request, page.layout, served.deadline);
+            way.cx.work.orders.receive(message, &page.head, None);
+            Some(())
+        });
     }
 
     /// Takes a chunk of a request, which has `waited` in the socket. The last that a grant has asked for has an `echo`.
@@ -62,7 +92,6 @@ impl Inbound {
                 (cx.now - asked_at).saturating_sub(elsewhere),
             ));
         }
-        self.has_lapsed = false;
         let whole = self.change(first, cx, |served, way| {
             // The lease of a head that was lost has gone with it.
             let page =
@@ -72,7 +101,7 @@ impl Inbound {
                 return Some(Err(dropped));
             }
             way.cx.counters.page_bytes_received += (owed - page.arriving.owed()) as u64;
-            page.arriving.is_whole().then(|| served.in_bulk.take_page(Carriage::Bulk))?.map(Ok)
+            page.arriving.is_whole().then(|| served.in_bulk.push.as_mut()?.page.take())?.map(Ok)
         });
         if let Some(page) = whole.flatten().transpose()? {
             cx.counters.pages_received += 1;
@@ -86,20 +115,18 @@ impl Inbound {
         Ok(())
     }
 
-    /// Gives a page what the window allows while so many bytes are `owed`, or with `None` hands it over. Returns whether it wants no more.
+    /// Gives a page what the window allows while so many bytes are `owed`, or with `None` gives it up. Returns whether it wants no more.
     pub fn grant_page(&mut self, first: Seq, owed: Option<usize>, cx: &mut Context<'_>) -> bool {
-        // A dead caller would hold up all others, once for each of its pages. Amid a crowd it is only late.
-        let owed = owed.filter(|_| !self.has_lapsed || cx.crowd.is_limited(cx.now));
         let is_sated = self.change(first, cx, |served, way| {
-            let (page, now) = (served.in_bulk.page()?, way.cx.now);
+            let (page, now) = (served.in_bulk.page().filter(|page| page.arriving.wanted() > 0)?, way.cx.now);
             let Some(owed) = owed else {
-                served.hand_over(way);
+                page.arriving.give_up();
+                served.fetch_if_given_up(way);
                 return None;
             };
             let bytes = way.cx.credit.window.allow(owed, page.arriving.wanted());
             if bytes > 0 {
                 way.cx.counters.grants_sent += 1;
-                page.has_lapsed = false;
                 grant(first, [page.arriving.grant(now, bytes)], way);
             }
             Some(page.arriving.wanted() == 0)
@@ -107,49 +134,48 @@ impl Inbound {
         is_sated.flatten().unwrap_or(true)
     }
 
-    /// Takes back what is left of the credit that a page was given `at` that time, unless it has had more since.
+    /// Gives a page up if what was asked of it `at` that time has not come, unless more has been asked since.
     pub fn lapse(&mut self, first: Seq, at: Time, cx: &mut Context<'_>) {
-        let has_lapsed = self.change(first, cx, |served, _| {
-            let page = served.in_bulk.page().filter(|page| page.arriving.granted_at() == at)?;
-            page.has_lapsed = page.arriving.owed() > 0;
-            Some(page.has_lapsed)
+        self.change(first, cx, |served, way| {
+            let page = served.in_bulk.page().filter(|page| page.fetches < MAX_FETCHES)?;
+            if page.arriving.granted_at() == at && page.arriving.owed() > 0 {
+                page.arriving.give_up();
+                // A dead or slow caller would hold up all others, once for each of its pages.
+                way.cx.intake.on_wait(way.cx.now, BACKLOG_AFTER);
+            }
+            served.fetch_if_given_up(way);
+            Some(())
         });
-        self.has_lapsed |= has_lapsed == Some(Some(true));
     }
 
     /// Takes a probe of a bundle. Its caller has sent all that it was asked for well before that, so the rest is lost.
     #[cold]
     pub(super) fn repair_page(&mut self, first: Seq, asked: Asked, cx: &mut Context<'_>) {
         self.change(first, cx, |served, way| {
-            if served.in_bulk.push.as_ref().is_some_and(|push| matches!(push.carriage, Carriage::HandedOver))
-            {
-                fetch(first, way);
-            }
             let (page, now) = (served.in_bulk.page()?, way.cx.now);
-            let granted_at = page.arriving.granted_at();
+            let (granted_at, was_owed) = (page.arriving.granted_at(), page.arriving.owed() > 0);
             match page.arriving.repair(now, asked.read_at - asked.waited - NEAR) {
                 Repair::Needless => return None,
                 Repair::Holes(holes) => {
                     way.cx.counters.pages_repaired += 1;
-                    page.has_lapsed = false;
                     grant(first, holes, way);
                 }
-                Repair::GiveUp => served.hand_over(way),
+                Repair::GiveUp => served.fetch_if_given_up(way),
             }
-            way.cx.intake.rest(way.cx.credit.window.on_loss(now, granted_at));
-            Some(())
+            was_owed.then(|| way.cx.intake.rest(way.cx.credit.window.on_loss(now, granted_at)))
         });
     }
 }
 
 impl Served {
-    /// Has the bulk lane fetch all of its request, if that is a page.
-    fn hand_over(&mut self, way: &mut Way<'_, '_>) {
-        if let Some(page) = self.in_bulk.take_page(Carriage::HandedOver) {
-            let message = way.channel.describe(self.first, Leg::Request, page.layout, self.deadline);
-            way.cx.work.orders.receive(message, &page.head, None);
-            fetch(self.first, way);
+    /// Tells its caller to give its request to the bulk lane, if that is a page which has been given up.
+    pub(super) fn fetch_if_given_up(&mut self, way: &mut Way<'_, '_>) {
+        let Some(page) = self.in_bulk.page().filter(|page| page.arriving.is_given_up()) else { return };
+        page.fetches = page.fetches.saturating_add(1);
+        if page.fetches < MAX_FETCHES {
+            way.cx.credit.on_asked(way.cx.now, BundleId { channel: way.channel.id, first: self.first });
         }
+        say(self.first, Says::Fetch(Stamp::of(way.cx.now), Gap::ALL), way);
     }
 
     /// Follows the answer to a long request by a lease, if its caller's next may be a page.
@@ -166,7 +192,7 @@ impl Served {
 
 impl Context<'_> {
     fn takes_pages(&self) -> bool {
-        self.intake.is_open(self.now, self.crowd.is_limited(self.now))
+        self.intake.is_open(self.now, false)
     }
 }
 
@@ -176,11 +202,6 @@ fn grant(first: Seq, ranges: impl IntoIterator<Item = Range<usize>>, way: &mut W
     for Range { start: from, end: to } in ranges {
         say(first, Says::Grant { stamp: Stamp::of(way.cx.now), from, to }, way);
     }
-}
-
-/// Tells the caller to give a request to its bulk lane.
-pub(super) fn fetch(first: Seq, way: &mut Way<'_, '_>) {
-    say(first, Says::Fetch(Stamp::of(way.cx.now), Gap::ALL), way);
 }
 
 fn say(first: Seq, says: Says, Way { channel, cx }: &mut Way<'_, '_>) {
