@@ -4,7 +4,7 @@
 //! shards share this table. A wrong entry costs only time, so its fields are read and written one by one.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use crate::MAX_TIMEOUT;
 use crate::express::NewCall;
@@ -16,7 +16,11 @@ const METHODS: usize = 64;
 const FADING_PARTS: u32 = 8;
 
 /// The methods that have had long responses.
-pub struct Expectations([Entry; METHODS]);
+pub struct Expectations {
+    entries: [Entry; METHODS],
+    /// A server has offered to take this endpoint's requests as pages.
+    has_lease: AtomicBool,
+}
 
 #[derive(Default)]
 struct Entry {
@@ -43,7 +47,7 @@ impl Expected {
 
 impl Default for Expectations {
     fn default() -> Self {
-        Self(std::array::from_fn(|_| Entry::default()))
+        Self { entries: std::array::from_fn(|_| Entry::default()), has_lease: false.into() }
     }
 }
 
@@ -64,6 +68,18 @@ impl Expectations {
             None => 0,
         };
         (bytes > short_bytes && call.held_ms == 0).then_some(Expected { fingerprint, bytes: bytes as u32 })
+    }
+
+    /// Whether long requests may leave as pages.
+    #[inline]
+    pub fn pushes_pages(&self) -> bool {
+        self.has_lease.load(Relaxed)
+    }
+
+    pub fn on_lease(&self) {
+        if !self.pushes_pages() {
+            self.has_lease.store(true, Relaxed);
+        }
     }
 
     /// Takes a response of so many `bytes`.
@@ -92,7 +108,7 @@ impl Expectations {
 
     #[inline]
     fn entry(&self, fingerprint: u32) -> &Entry {
-        &self.0[fingerprint as usize % METHODS]
+        &self.entries[fingerprint as usize % METHODS]
     }
 }
 

@@ -36,6 +36,7 @@ impl<T> Caller<T> {
         if let Says::Lease(bytes) = says {
             **link.lease.get_or_insert_default() =
                 Lease { bytes: bytes.min(MAX_LEASE_BYTES), until: arrived_at + LEASE_LASTS };
+            self.peers.directory.expectations.on_lease();
             return;
         }
         let Some(key) = link.find(first) else { return };

@@ -22,6 +22,7 @@ use crate::express::NewCall;
 use crate::express::block::{Extent, long_request, page_request, put_request, requests};
 use crate::express::caller::rto::Rto;
 use crate::express::channel::Channel;
+use crate::express::head::CHEAP_BYTES;
 use crate::express::outbox::Outbox;
 use crate::express::outbox::orders::{Orders, announce, layout};
 use crate::express::page::{Leaving, PROMPT, Shard};
@@ -192,7 +193,9 @@ impl Long {
         }
         let (head, extent) = announce(channel, config, &message);
         let block = long_request(push.method, push.one_way, (&head, extent));
-        match if leased.is_some() { Leaving::new(message) } else { Err(message) } {
+        // Only a head that probes repeat can take a page to the bulk lane.
+        let may_page = leased.is_some() && block.len() < CHEAP_BYTES / 2;
+        match if may_page { Leaving::new(message) } else { Err(message) } {
             Ok(page) => {
                 push.request = Request::Paging(page, extent);
                 leased.map(|leased| page_request(block, leased.min(extent.length)))

@@ -68,7 +68,8 @@ impl Forecast {
     #[inline]
     pub fn expects_page(&self, call: &NewCall) -> bool {
         let expected = self.directory.expectations.of(call, self.page_bytes.start - 1, false);
-        self.page_bytes.contains(&expected.map_or(0, |it| it.bytes as usize).max(call.body.len()))
+        expected.is_some_and(|it| self.page_bytes.contains(&(it.bytes as usize)))
+            || self.page_bytes.contains(&call.body.len()) && self.directory.expectations.pushes_pages()
     }
 }
 
