@@ -228,17 +228,28 @@ fn pages_keep_off_a_long_path_and_soon_leave_a_slow_one() {
     assert!((1..20).contains(&counters(&slow).pages_received), "{}", counters(&slow).pages_received);
 }
 
+/// Checks that a pull which leaves 2 ms before that time takes the bulk lane, and that one which leaves then is a page.
+fn assert_pages_return_at(network: &mut Network, at: Time) {
+    let before = counters(network).pages_received;
+    for (at, pages) in [(at - 2 * MS, 0), (at, 1)] {
+        network.run(at - network.now);
+        pull_all(network, &[1_000_000], Duration::ZERO);
+        assert_eq!(counters(network).pages_received, before + pages);
+    }
+}
+
 /// Rule E5. The pages take the link for 0.2 s.
 #[test]
 fn a_backlog_of_pages_goes_to_the_scheduler_and_pages_return_after_it() {
     let mut network = network_that_expects(2, 1 << 20);
+    // The last pull leaves once the backlog has shown.
+    let left_at = network.now + 40 * MS;
     pull_all(&mut network, &[1 << 20; 220], Duration::ZERO);
     let before = counters(&network).pages_received;
     assert!((20..60).contains(&before), "{before}");
     assert!(network.longest_stall < 100 * MS);
-    network.run(600 * MS);
-    pull_all(&mut network, &[1 << 20], Duration::ZERO);
-    assert_eq!(counters(&network).pages_received, before + 1);
+    let at = network.now + 3 * (network.now - left_at);
+    assert_pages_return_at(&mut network, at);
     network.assert_nothing_is_left();
 }
 
@@ -349,32 +360,42 @@ fn a_server_that_lends_from_a_bounded_pool_gets_each_response_back_while_other_c
 fn pages_on_a_very_slow_link_are_not_sent_twice_for_long() {
     let mut network = network_that_expects(1, 1_000_000);
     network.port_rate = Rate::from_gbps(0.01);
-    let mut in_pages = Vec::new();
+    let (mut in_pages, mut returns_at) = (Vec::new(), network.now);
     for _ in 0..10 {
-        let before = counters(&network).page_bytes_received;
+        let (before, began) = (counters(&network).page_bytes_received, network.now);
         pull_all(&mut network, &[1_000_000], Duration::ZERO);
         in_pages.push(counters(&network).page_bytes_received - before);
+        returns_at = network.now + 3 * (network.now - began);
         network.run(500 * MS);
     }
     assert!(in_pages[0] > 0 && in_pages[1..].iter().all(|&bytes| bytes == 0), "{in_pages:?}");
     network.port_rate = Rate::from_gbps(10.0);
-    network.run(3_000 * MS);
-    (0..2).for_each(|_| _ = pull_all(&mut network, &[1_000_000], Duration::ZERO));
-    assert_eq!(counters(&network).pages_received, 2);
+    // Rule E2: the first response at the new rate takes the bulk lane in any case.
+    pull_all(&mut network, &[1_000_000], Duration::ZERO);
+    assert_pages_return_at(&mut network, returns_at);
+    assert_eq!(counters(&network).pages_received, 1);
 }
 
+/// The call that has its response may be before or after the one that waits, and in its bundle or not.
 #[test]
 fn a_lent_response_is_given_back_though_its_acknowledgement_is_lost() {
-    let (mut network, lent) = (network_that_expects(1, PAGE), Arc::new(()));
-    let [_waiting, second] = [0, 0].map(|_| pull(&mut network, 1, 0, PAGE).0);
-    network.run(100 * US);
-    let response = Answer::Response(Bytes::from_owner(Lent(payload(PAGE), lent.clone())).into());
-    network.hosts[1].express.answer(network.now, network.executed[1].1.id, response);
-    network.script = Box::new(|packet| if packet.is_callers { Vec::new() } else { on_time() });
-    network.run(5 * MS);
-    assert!(network.has_ended(second));
-    network.script = Box::new(|_| on_time());
-    network.run(500 * MS);
-    let is_back = || assert_eq!(Arc::strong_count(&lent), 1, "it is still lent");
-    lanebreak_test_support::expect_failure("bug-a-lost-ack-keeps-a-lent-response", "still lent", is_back);
+    for (answered, shares_bundle) in [(0, false), (1, false), (0, true), (1, true)] {
+        let (mut network, lent) = (network_that_expects(1, PAGE), Arc::new(()));
+        let calls = match shares_bundle {
+            true => network.start_step(0, (0..2).map(|_| network.new_call(1, HOLD, payload(1))).collect()),
+            false => Vec::from_iter((0..2).map(|_| {
+                network.run(100 * US);
+                pull(&mut network, 1, 0, PAGE).0
+            })),
+        };
+        network.run(100 * US);
+        let response = Answer::Response(Bytes::from_owner(Lent(payload(PAGE), lent.clone())).into());
+        network.hosts[1].express.answer(network.now, network.executed[answered].1.id, response);
+        network.script = Box::new(|packet| if packet.is_callers { Vec::new() } else { on_time() });
+        network.run(5 * MS);
+        assert!(network.has_ended(calls[answered]) && Arc::strong_count(&lent) == 2, "CONTROL");
+        network.script = Box::new(|_| on_time());
+        network.run(200 * MS);
+        assert_eq!(Arc::strong_count(&lent), 1, "it is still lent: {answered}, {shares_bundle}");
+    }
 }

@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -248,6 +249,20 @@ impl Link {
                 self.channel.id,
                 Priority::TOP,
                 Frame { first: Seq(range.start), mask: Mask::NONE, says },
+            );
+        }
+    }
+
+    /// Tells the server again of the calls that have ended just before and after an open bundle, which has these `numbers`.
+    pub fn tell_around(&self, numbers: Range<Seq>, outbox: &mut Outbox) {
+        let Some(at) = self.position(numbers.start) else { return };
+        let before = Seq(0)..if at == 0 { numbers.start } else { Seq(0) };
+        let after = numbers.end..self.open.get(at + 1).map_or(self.next, |&(first, _)| first);
+        for Range { start: first, end } in [before, after].into_iter().filter(|ended| !ended.is_empty()) {
+            outbox.say(
+                self.channel.id,
+                Priority::TOP,
+                Frame { first, mask: Mask::NONE, says: Says::Ack { end } },
             );
         }
     }

@@ -112,6 +112,11 @@ impl Long {
         }
     }
 
+    /// Has the next [`Self::acknowledge`] tell of all responses that have come.
+    pub fn doubt_acknowledgement(&mut self) {
+        self.told = Mask::NONE;
+    }
+
     /// Whether pages may be written to all of its buffers.
     pub fn has_only_plain_buffers(&self) -> bool {
         self.into.iter().all(|(_, buffer)| buffer.is_plain())

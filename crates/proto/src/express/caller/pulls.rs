@@ -72,6 +72,8 @@ pub struct Record {
     pub have_lapsed: bool,
     /// Its handler took so long that credit would have been void.
     pub are_slow: bool,
+    /// Until when its server may keep one that has come, if the ack was lost.
+    pub kept_until: Time,
 }
 
 /// A bundle's part in [`Pulls`].

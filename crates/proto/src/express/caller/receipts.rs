@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::Caller;
 use super::bundle::{BundleKey, PeerKey, Stage};
+use crate::MAX_TIMEOUT;
 use crate::units::{Seq, Time};
 
 /// How long a server may be left untold.
@@ -28,10 +29,26 @@ impl<T> Caller<T> {
         let (peer, first) =
             (bundle.peer, if let Stage::Sent(flight) = &bundle.stage { flight.first } else { Seq(0) });
         self.free_if_ended(key, false);
-        let link = self.peers.all.get(peer).and_then(|peer| peer.link.as_ref());
+        let mut link = self.peers.all.get_mut(peer).and_then(|peer| peer.link.as_mut());
+        link.iter_mut().for_each(|link| link.pulls.kept_until = now + MAX_TIMEOUT);
         if self.bundles.contains_key(key) || link.is_some_and(|link| link.is_untold(first)) {
             let due = now + if self.pulls.is_holding() { CROWDED_WAIT } else { WAIT };
             self.pulls.receipts.push_back(Receipt { due, key, peer, first });
+        }
+    }
+
+    /// Comes before the poll of a bundle whose handlers have not answered. They may be waiting for a response whose ack was lost.
+    pub(super) fn repeat_receipts(&mut self, now: Time, key: BundleKey) {
+        let bundle = &mut self.bundles[key];
+        let (Stage::Sent(flight), Some(link)) = (&bundle.stage, &self.peers.all[bundle.peer].link) else {
+            return;
+        };
+        if now < link.pulls.kept_until {
+            link.tell_around(flight.first..Seq(flight.first.0 + bundle.calls() as u64), &mut self.outbox);
+            if let Some(long) = &mut bundle.long {
+                long.doubt_acknowledgement();
+                long.acknowledge((&link.channel, flight.first), &mut self.outbox);
+            }
         }
     }
 

@@ -55,6 +55,8 @@ impl<T> Caller<T> {
                     if only_receives {
                         let peer = &mut self.peers.all[self.bundles[key].peer];
                         peer.link.iter_mut().for_each(|link| link.polled_at = now);
+                    } else {
+                        self.repeat_receipts(now, key);
                     }
                     self.counters.probes_sent += 1;
                     self.with_flight(now, key, |flight, sender| flight.probe(sender));
