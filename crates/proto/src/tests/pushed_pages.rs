@@ -1,4 +1,6 @@
-//! Requests that travel as pages (rules E6 and E7).
+//! Requests that travel as pages (rules E6 to E8).
+
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -136,10 +138,14 @@ fn the_bulk_lane_takes_over_a_push_whose_packets_have_become_too_long() {
 #[test]
 fn a_backlog_of_pushes_goes_to_the_scheduler_and_pages_return_after_it() {
     let mut network = network_of(2);
+    let began = network.now;
     push_all(&mut network, &[1 << 20; 220]);
     let before = counters(&network).pages_received;
     assert!((20..60).contains(&before) && network.longest_stall < 100 * MS, "{before}");
-    network.run(600 * MS);
+    // The backlog stands for three times the longest wait, and the next answer after that offers pages.
+    network.run(3 * (network.now - began) - 3 * MS);
+    push_all(&mut network, &[1 << 20]);
+    network.run(3 * MS);
     (0..2).for_each(|_| _ = push_all(&mut network, &[1 << 20]));
     assert_eq!(counters(&network).pages_received, before + 1);
     network.assert_nothing_is_left();
@@ -179,5 +185,81 @@ fn a_push_that_is_cut_never_runs_there_and_moves_to_a_successor_unless_it_was_ca
                 .eq(restarts.then(|| page(0, MAX_PAGE_BYTES)))
         );
         network.assert_nothing_is_left();
+    }
+}
+
+/// Rule E8. The caller's packets are lost in turn, in a lone push and in a flood.
+#[test]
+fn one_lost_packet_costs_a_push_a_few_milliseconds_and_no_hand_over() {
+    for (lengths, packets) in [(&[20_000][..], 0..17), (&[300_000], 85..100), (&[20_000; 400], 700..760)] {
+        for lost in packets {
+            let (mut network, mut count) = (network_of(1), 0..);
+            network.script =
+                Box::new(
+                    move |packet| {
+                        if packet.is_callers && count.next() == Some(lost) { vec![] } else { on_time() }
+                    },
+                );
+            let began = network.now;
+            push_all(&mut network, lengths);
+            let on_the_link = lengths.iter().sum::<usize>() as u32 * Duration::from_nanos(1);
+            assert!(network.now - began < on_the_link + 6 * MS, "{:?}, {lost}", network.now - began);
+            assert_eq!(counters(&network).pages_received, lengths.len() as u64, "{lost}");
+            network.assert_nothing_is_left();
+        }
+    }
+}
+
+/// Rule O4. Only the server's grants and fetches arrive, so only the caller can say that a call was not executed.
+#[test]
+fn no_page_that_its_caller_calls_not_executed_has_run() {
+    let (mut denied, mut ran) = (0, 0);
+    for seed in 0..300 {
+        let (mut network, mut random) = (network_of(1), fastrand::Rng::with_seed(seed));
+        let (mut fates, deaf_after) = (random.fork(), random.usize(..12));
+        let mut heard = 0;
+        network.script = Box::new(move |packet| {
+            heard += usize::from(packet.bytes[0] == kind::FROM_SERVER);
+            match packet.bytes[0] {
+                kind::FROM_SERVER | kind::DONE if heard > deaf_after => vec![],
+                _ => (0..[0, 2, 1][fates.usize(..60).min(2)]).map(|_| fates.u32(1..300) * US).collect(),
+            }
+        });
+        let mut calls = Vec::new();
+        for nth in 0..6 {
+            let length = [9_000, 30_000, 300_000][random.usize(..3)] + nth;
+            let timeout = [random.u32(1..30) * MS, MAX_TIMEOUT][random.usize(..2)];
+            let (call, handle) =
+                network.start(1, NewCall { timeout, ..network.new_call(0, SINK, payload(length)) });
+            network.run(random.u32(..3_000) * US);
+            if timeout == MAX_TIMEOUT {
+                network.hosts[1].express.cancel(network.now, handle);
+            }
+            calls.push((call, length));
+        }
+        network.run(2_000 * MS);
+        for (call, length) in calls {
+            let runs = network.executed.iter().filter(|(_, request)| request.body.len() == length).count();
+            let is_denied = network.finish(call).is_err_and(|it| it.outcome() == Outcome::NotExecuted);
+            assert!(runs <= usize::from(!is_denied), "seed {seed}: {length} bytes ran {runs} times");
+            denied += usize::from(is_denied);
+        }
+        ran += counters(&network).pages_received;
+        network.assert_nothing_is_left();
+    }
+    assert!(denied > 100 && ran > 100, "CONTROL: {denied} were denied, and {ran} ran");
+}
+
+/// Rule E7. The window would take this link for 0.1 s.
+#[test]
+fn pushes_on_a_very_slow_link_are_not_sent_twice_for_long() {
+    let mut network = network_of(1);
+    network.port_rate = Rate::from_gbps(0.01);
+    for step in 0..6 {
+        let before = network.hosts[1].express.counters().page_bytes_sent;
+        push_all(&mut network, &[80_000; 12]);
+        let in_pages = network.hosts[1].express.counters().page_bytes_sent - before;
+        assert!(in_pages <= if step == 0 { 256 << 10 } else { 0 }, "{in_pages} bytes in step {step}");
+        network.run(3_500 * MS);
     }
 }

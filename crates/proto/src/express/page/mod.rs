@@ -25,6 +25,8 @@ pub(super) const NEAR: Duration = Duration::from_millis(1);
 pub(super) const PROMPT: Duration = Duration::from_millis(1);
 /// Credit that has not been used in this time counts as lost.
 pub(super) const LAPSES_AFTER: Duration = Duration::from_millis(20);
+/// A chunk may come this much later than what was sent after it, since several threads may send.
+pub(super) const REORDERED_BY: Duration = Duration::from_millis(1);
 /// A message that has waited this long for credit shows a backlog. Its fairness grant then still comes within the aim of 100 ms.
 pub(super) const BACKLOG_AFTER: Duration = Duration::from_millis(40);
 /// A lease may be used for this long, and is for at most so many bytes. A grant for any more arrives while those are on their way.

@@ -1,11 +1,12 @@
 //! Which of the pages that are pushed to a serving shard gets credit next, and which caller may send some unasked (rules E6 and E7).
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use super::{BundleId, Server};
 use crate::express::Read;
 use crate::express::page::{
-    BACKLOG_AFTER, DELAY_PER_BYTE, LAPSES_AFTER, LEASE_LASTS, MAX_LEASE_BYTES, Paging, Window,
+    BACKLOG_AFTER, DELAY_PER_BYTE, LAPSES_AFTER, LEASE_LASTS, MAX_LEASE_BYTES, Paging, REORDERED_BY, Window,
 };
 use crate::memory::{Heap, Memory};
 use crate::units::{SessionId, Time};
@@ -19,6 +20,8 @@ pub struct Credit {
     entered: VecDeque<(Time, (Time, BundleId))>,
     /// The pages that have been given credit or fetched, and when.
     asked: VecDeque<(Time, BundleId)>,
+    /// The pages that seem to have lost bytes, and since when. Those may only be late.
+    doubted: VecDeque<(Time, BundleId)>,
     /// The channel that has pushed last, and until when a lease of its might still be used.
     pusher: (SessionId, Time),
     /// Until when any other's might.
@@ -27,9 +30,9 @@ pub struct Credit {
 
 impl Default for Credit {
     fn default() -> Self {
-        let (window, waiting, entered, asked, shared_until) = Default::default();
+        let (window, waiting, entered, asked, doubted, shared_until) = Default::default();
         let (memory, pusher) = (Box::new(Heap), (SessionId(0), Time(0)));
-        Self { window, memory, waiting, entered, asked, pusher, shared_until }
+        Self { window, memory, waiting, entered, asked, doubted, pusher, shared_until }
     }
 }
 
@@ -44,6 +47,11 @@ impl Credit {
     /// Takes a page that has been given credit, or has been fetched.
     pub fn on_asked(&mut self, now: Time, id: BundleId) {
         self.asked.push_back((now, id));
+    }
+
+    /// Takes a page of which all that has been asked for should have come.
+    pub fn doubt(&mut self, now: Time, id: BundleId) {
+        self.doubted.push_back((now, id));
     }
 
     /// Takes a push by this `channel`, or its answer.
@@ -63,13 +71,17 @@ impl Credit {
 
     #[inline]
     pub fn poll_timeout(&self) -> Time {
-        let lapses_at = self.asked.front().map_or(Time::NEVER, |&(at, _)| at + LAPSES_AFTER);
-        lapses_at.min(self.entered.front().map_or(Time::NEVER, |&(at, _)| at + BACKLOG_AFTER))
+        fn due<T>(queue: &VecDeque<(Time, T)>, after: Duration) -> Time {
+            queue.front().map_or(Time::NEVER, |&(at, _)| at + after)
+        }
+        due(&self.asked, LAPSES_AFTER)
+            .min(due(&self.entered, BACKLOG_AFTER))
+            .min(due(&self.doubted, REORDERED_BY))
     }
 
     #[inline]
     pub fn is_idle(&self) -> bool {
-        self.entered.is_empty() && self.waiting.is_empty() && self.asked.is_empty()
+        self.entered.is_empty() && self.waiting.is_empty() && self.asked.is_empty() && self.doubted.is_empty()
     }
 }
 
@@ -86,17 +98,30 @@ impl Server {
         if self.account.tally().owed_bytes > 0 { Paging::Due } else { Paging::Idle }
     }
 
-    /// Gives the waiting pages what the window allows, or gives them up if the endpoint no longer takes pages.
-    pub(super) fn give_credit(&mut self, now: Time, read: Read) {
+    /// Repairs the pages that have lost bytes, and gives up those whose credit has lapsed. Their chunks may only lie in the socket,
+    /// unless that has been `read`.
+    fn review_credit(&mut self, now: Time, read: Read) {
+        while let Some((at, id)) =
+            self.credit.doubted.pop_front_if(|(at, _)| read.fires(*at + REORDERED_BY).is_some())
+        {
+            self.with_inbound(now, id.channel, |inbound, cx| inbound.repair_page(id.first, at, cx));
+        }
         while let Some(&(at, id)) = self.credit.asked.front() {
-            if self.channels.get(&id.channel).is_some_and(|inbound| inbound.has_page(id.first)) {
-                if read.fires(at + LAPSES_AFTER).is_none() {
-                    break;
-                }
-                self.with_inbound(now, id.channel, |inbound, cx| inbound.lapse(id.first, at, cx));
+            let has_lapsed = read.fires(at + LAPSES_AFTER).is_some();
+            if self.channels.get(&id.channel).is_some_and(|inbound| inbound.has_page(id.first))
+                && self.with_inbound(now, id.channel, |inbound, cx| {
+                    inbound.awaits(id.first, (at, has_lapsed), cx)
+                }) == Some(true)
+            {
+                return;
             }
             self.credit.asked.pop_front();
         }
+    }
+
+    /// Gives the waiting pages what the window allows, or gives them up if the endpoint no longer takes pages.
+    pub(super) fn give_credit(&mut self, now: Time, read: Read) {
+        self.review_credit(now, read);
         let Credit { waiting, entered, .. } = &mut self.credit;
         while let Some((at, place)) =
             entered.pop_front_if(|(at, place)| now >= *at + BACKLOG_AFTER || !waiting.contains(place))

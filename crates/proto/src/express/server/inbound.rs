@@ -50,6 +50,8 @@ pub struct Inbound {
     /// Where a successor will find the watermark.
     slot: Option<Slot>,
     member: Member,
+    /// When the latest grant left that a page's chunk has echoed.
+    echoed_grant: Time,
 }
 
 #[derive(Default)]
@@ -75,6 +77,7 @@ impl Inbound {
             stored,
             slot,
             member: Member::default(),
+            echoed_grant: Time(0),
         }
     }
 
@@ -273,7 +276,7 @@ impl Inbound {
 
     fn answer_retry(&mut self, first: Seq, mask: Mask, asked: Asked, cx: &mut Context<'_>) {
         if self.has_page(first) {
-            self.repair_page(first, asked, cx);
+            self.hear_probe_of_page(first, cx);
         }
         let is_crossed = self.bundles.get(first).is_some_and(|served| served.is_crossed_by(asked));
         if !is_crossed || !self.unrecorded(first, mask).is_empty() {

@@ -38,6 +38,10 @@ pub struct Page {
     pub layout: Layout,
     /// How often its caller has been told to give it to the bulk lane.
     pub fetches: u8,
+    /// When its latest chunk came.
+    pub heard_at: Time,
+    /// It is among those that may need a repair.
+    pub is_doubted: bool,
 }
 
 impl Push {

@@ -10,10 +10,10 @@ use bytes::Bytes;
 
 use super::{Context, Inbound};
 use crate::express::block::is_page;
-use crate::express::page::{Arriving, BACKLOG_AFTER, MAX_LEASE_BYTES, NEAR, Repair};
+use crate::express::page::{Arriving, BACKLOG_AFTER, MAX_LEASE_BYTES, NEAR, REORDERED_BY, Repair};
 use crate::express::server::long::Page;
 use crate::express::server::room::Tally;
-use crate::express::server::served::{Asked, Served, Way};
+use crate::express::server::served::{Served, Way};
 use crate::express::server::work::BundleId;
 use crate::handoff::Leg;
 use crate::units::{Priority, Seq, Time};
@@ -50,7 +50,7 @@ impl Inbound {
         if arriving.wanted() > 0 {
             cx.credit.want(cx.now, id, (deadline, arriving.wanted()));
         }
-        Page { arriving, head, layout, fetches: 0 }.into()
+        Page { arriving, head, layout, fetches: 0, heard_at: cx.now, is_doubted: false }.into()
     }
 
     /// Whether a bundle's request is a page that has yet to come.
@@ -85,6 +85,7 @@ impl Inbound {
     ) -> Result<(), Dropped> {
         if let Some(Echo { stamp, waited: there, held, .. }) = echo {
             let asked_at = stamp.before(cx.now);
+            self.echoed_grant = self.echoed_grant.max(asked_at);
             let elsewhere = waited + there + held + self.channel.path_round_trip();
             cx.intake.rest(cx.credit.window.on_delay(
                 cx.now,
@@ -101,6 +102,12 @@ impl Inbound {
                 return Some(Err(dropped));
             }
             way.cx.counters.page_bytes_received += (owed - page.arriving.owed()) as u64;
+            page.heard_at = way.cx.now;
+            let ends_repair =
+                echo.is_some_and(|echo| echo.stamp.before(way.cx.now) >= page.arriving.granted_at());
+            if place.offset + data.len() == place.length || ends_repair && page.arriving.wanted() == 0 {
+                page.doubt(first, way);
+            }
             page.arriving.is_whole().then(|| served.in_bulk.push.as_mut()?.page.take())?.map(Ok)
         });
         if let Some(page) = whole.flatten().transpose()? {
@@ -134,27 +141,53 @@ impl Inbound {
         is_sated.flatten().unwrap_or(true)
     }
 
-    /// Gives a page up if what was asked of it `at` that time has not come, unless more has been asked since.
-    pub fn lapse(&mut self, first: Seq, at: Time, cx: &mut Context<'_>) {
-        self.change(first, cx, |served, way| {
+    /// Whether to go on waiting for what was asked of a page `at` that time. If that `has_lapsed`, the page is given up.
+    pub fn awaits(&mut self, first: Seq, (at, has_lapsed): (Time, bool), cx: &mut Context<'_>) -> bool {
+        // As in RACK (RFC 8985), the answer to a later grant shows a loss.
+        let was_passed = self.echoed_grant > at + REORDERED_BY;
+        let awaits = self.change(first, cx, |served, way| {
             let page = served.in_bulk.page().filter(|page| page.fetches < MAX_FETCHES)?;
-            if page.arriving.granted_at() == at && page.arriving.owed() > 0 {
-                page.arriving.give_up();
-                // A dead or slow caller would hold up all others, once for each of its pages.
-                way.cx.intake.on_wait(way.cx.now, BACKLOG_AFTER);
+            if !page.arriving.is_given_up() {
+                (page.arriving.granted_at() == at && page.arriving.owed() > 0).then_some(())?;
+                if has_lapsed {
+                    page.arriving.give_up();
+                    // A dead or slow caller would hold up all others, once for each of its pages.
+                    way.cx.intake.on_wait(way.cx.now, BACKLOG_AFTER);
+                } else if was_passed && !page.is_doubted {
+                    page.doubt(first, way);
+                    return None;
+                }
             }
+            if has_lapsed {
+                served.fetch_if_given_up(way);
+            }
+            Some(!has_lapsed)
+        });
+        awaits.flatten().unwrap_or(false)
+    }
+
+    /// Takes a probe of a page's bundle. Its caller has nothing more to send.
+    #[cold]
+    pub(super) fn hear_probe_of_page(&mut self, first: Seq, cx: &mut Context<'_>) {
+        self.change(first, cx, |served, way| {
+            served.in_bulk.page().into_iter().for_each(|page| page.doubt(first, way));
             served.fetch_if_given_up(way);
-            Some(())
         });
     }
 
-    /// Takes a probe of a bundle. Its caller has sent all that it was asked for well before that, so the rest is lost.
+    /// Asks again for what a page has lacked `since` then, unless it has been granted more or is still arriving.
     #[cold]
-    pub(super) fn repair_page(&mut self, first: Seq, asked: Asked, cx: &mut Context<'_>) {
+    pub fn repair_page(&mut self, first: Seq, since: Time, cx: &mut Context<'_>) {
         self.change(first, cx, |served, way| {
-            let (page, now) = (served.in_bulk.page()?, way.cx.now);
-            let (granted_at, was_owed) = (page.arriving.granted_at(), page.arriving.owed() > 0);
-            match page.arriving.repair(now, asked.read_at - asked.waited - NEAR) {
+            let (page, now) =
+                (served.in_bulk.page().filter(|page| !page.arriving.is_given_up())?, way.cx.now);
+            page.is_doubted = false;
+            if page.heard_at > since {
+                page.doubt(first, way);
+                return None;
+            }
+            let granted_at = page.arriving.granted_at();
+            match page.arriving.repair(now, since) {
                 Repair::Needless => return None,
                 Repair::Holes(holes) => {
                     way.cx.counters.pages_repaired += 1;
@@ -162,8 +195,18 @@ impl Inbound {
                 }
                 Repair::GiveUp => served.fetch_if_given_up(way),
             }
-            was_owed.then(|| way.cx.intake.rest(way.cx.credit.window.on_loss(now, granted_at)))
+            way.cx.intake.rest(way.cx.credit.window.on_loss(now, granted_at));
+            Some(())
         });
+    }
+}
+
+impl Page {
+    /// Has it repaired soon, unless all that it has been granted comes meanwhile. It is the request of the bundle at `first`.
+    fn doubt(&mut self, first: Seq, way: &mut Way<'_, '_>) {
+        if self.arriving.owed() > 0 && !std::mem::replace(&mut self.is_doubted, true) {
+            way.cx.credit.doubt(way.cx.now, BundleId { channel: way.channel.id, first });
+        }
     }
 }
 
