@@ -80,6 +80,13 @@ pub(crate) const CONTROL: &[Experiment] = &[
         ..FITTING
     },
     Experiment {
+        name: "pages-mesh",
+        about: "48 hosts pull and push 30 Gbit/s in batches of pages of 16 KB to 1 MB, beside steps and a message of 64 MB",
+        flags: &["--warm"],
+        alter: mesh_of_pages,
+        ..FITTING
+    },
+    Experiment {
         name: "quota",
         about: "four hosts make 24,000 calls a second and pull shards of 1 MB, and one has a CPU quota",
         flags: &["--warm"],
@@ -169,6 +176,30 @@ fn pages(workload: &mut Workload, seed: u64, link_gbps: f64) {
     (0..3 * SECOND)
         .step_by(8 * MS as usize)
         .for_each(|at_ns| step(trace, rng, (at_ns, CALLER), 30, 1..SERVERS));
+    trace.sort_by_key(|row| row.start_ns);
+}
+
+/// For 3 s, each host makes 100 steps a second, and ten times a second moves 8 MB to or from one other, in pages of one size.
+fn mesh_of_pages(workload: &mut Workload, size: Size) {
+    const HOSTS: u32 = 48;
+    *workload = Workload::new(Topology::new(1, HOSTS, 10.0, 10.0));
+    let (trace, rng) = (&mut workload.trace, &mut Rng::with_seed(size.seed));
+    for host in 0..HOSTS {
+        for _ in 0..300 {
+            let at_ns = rng.u64(..3_000_000) * US;
+            step(trace, rng, (at_ns, Host(host)), 12, 0..HOSTS);
+        }
+        for _ in 0..30 {
+            let (at_ns, peer) = (rng.u64(..3_000_000) * US, Host((host + rng.u32(1..HOSTS)) % HOSTS));
+            let page_bytes = (16_000.0 * 2_f64.powf(6.0 * rng.f64())) as u32;
+            let (request, response) =
+                if rng.bool() { (TOKEN_BYTES, page_bytes) } else { (page_bytes, TOKEN_BYTES) };
+            trace.extend(
+                (0..8_000_000 / page_bytes).map(|_| Row::new(at_ns, Host(host), peer, request, response)),
+            );
+        }
+    }
+    trace.push(Row::new(SECOND, CALLER, Host(1), TOKEN_BYTES, 64_000_000));
     trace.sort_by_key(|row| row.start_ns);
 }
 
