@@ -65,11 +65,12 @@ fn a_lone_push_takes_one_round_trip_under_a_lease_and_two_once_that_is_over() {
 #[test]
 fn a_push_of_any_length_arrives_whole() {
     let mut network = network_of(1);
-    let lengths =
-        (8_193..11_100).step_by(7).chain([(128 << 10) - 1, 128 << 10, (128 << 10) + 1, MAX_PAGE_BYTES]);
+    let lengths = (8_193..11_100).step_by(7).chain([(128 << 10) - 1, 128 << 10, (128 << 10) + 1, 256 << 10]);
     let count = lengths.inspect(|&length| _ = push_all(&mut network, &[length])).count();
-    push_all(&mut network, &[MAX_PAGE_BYTES + 1]);
+    push_all(&mut network, &[(256 << 10) + 1]);
     assert_eq!(counters(&network).pages_received, count as u64);
+    push_all(&mut network, &[20_000, 1 << 20, (1 << 20) + 1]);
+    assert_eq!(counters(&network).pages_received, count as u64 + 2);
     network.assert_nothing_is_left();
 }
 
@@ -98,7 +99,7 @@ fn many_pushers_get_no_lease_and_their_pages_fill_the_link_with_a_short_queue() 
 #[test]
 fn a_short_push_passes_longer_ones_that_wait() {
     let mut network = network_of(3);
-    let calls = push_all(&mut network, &[[1 << 20; 8].as_slice(), &[16_384]].concat());
+    let calls = push_all(&mut network, &[[256 << 10; 8].as_slice(), &[16_384]].concat());
     assert!(calls[..8].iter().all(|&long| network.ended_at(calls[8]) < network.ended_at(long)));
     assert_eq!(counters(&network).pages_received, 9);
 }
@@ -144,9 +145,9 @@ fn a_backlog_of_pushes_goes_to_the_scheduler_and_pages_return_after_it() {
     assert!((20..60).contains(&before) && network.longest_stall < 100 * MS, "{before}");
     // The backlog stands for three times the longest wait, and the next answer after that offers pages.
     network.run(3 * (network.now - began) - 3 * MS);
-    push_all(&mut network, &[1 << 20]);
+    push_all(&mut network, &[100_000]);
     network.run(3 * MS);
-    (0..2).for_each(|_| _ = push_all(&mut network, &[1 << 20]));
+    (0..2).for_each(|_| _ = push_all(&mut network, &[100_000]));
     assert_eq!(counters(&network).pages_received, before + 1);
     network.assert_nothing_is_left();
 }
@@ -157,7 +158,7 @@ fn a_caller_that_dies_amid_its_pushes_holds_up_another_only_once() {
     (0..50).for_each(|_| _ = network.call(1, 0, SINK, payload(1 << 20)));
     network.run(MS);
     network.hosts[1].frozen = true;
-    let (began, call) = (network.now, network.call(2, 0, SINK, payload(2 << 20)));
+    let (began, call) = (network.now, network.call(2, 0, SINK, payload(256 << 10)));
     assert!(network.finish(call).is_ok() && network.now - began < 30 * MS, "{:?}", network.now - began);
     network.assert_nothing_is_left();
 }
@@ -166,8 +167,8 @@ fn a_caller_that_dies_amid_its_pushes_holds_up_another_only_once() {
 fn a_push_that_is_cut_never_runs_there_and_moves_to_a_successor_unless_it_was_cancelled() {
     for restarts in [false, true] {
         let mut network = network_of(1);
-        let (call, handle) = network.start(1, network.new_call(0, SINK, page(0, MAX_PAGE_BYTES)));
-        network.run(MS);
+        let (call, handle) = network.start(1, network.new_call(0, SINK, page(0, 256 << 10)));
+        network.run(60 * US);
         assert!(counters(&network).page_bytes_received > 0);
         if restarts {
             network.restart(0)
@@ -178,11 +179,7 @@ fn a_push_that_is_cut_never_runs_there_and_moves_to_a_successor_unless_it_was_ca
         assert_eq!(network.finish(call), result);
         network.run(100 * MS);
         assert!(
-            network
-                .executed
-                .iter()
-                .map(|(_, it)| it.body.clone())
-                .eq(restarts.then(|| page(0, MAX_PAGE_BYTES)))
+            network.executed.iter().map(|(_, it)| it.body.clone()).eq(restarts.then(|| page(0, 256 << 10)))
         );
         network.assert_nothing_is_left();
     }
@@ -191,7 +188,7 @@ fn a_push_that_is_cut_never_runs_there_and_moves_to_a_successor_unless_it_was_ca
 /// Rule E8. The caller's packets are lost in turn, in a lone push and in a flood.
 #[test]
 fn one_lost_packet_costs_a_push_a_few_milliseconds_and_no_hand_over() {
-    for (lengths, packets) in [(&[20_000][..], 0..17), (&[300_000], 85..100), (&[20_000; 400], 700..760)] {
+    for (lengths, packets) in [(&[20_000][..], 0..17), (&[250_000], 85..100), (&[20_000; 400], 700..760)] {
         for lost in packets {
             let (mut network, mut count) = (network_of(1), 0..);
             network.script =
@@ -227,7 +224,7 @@ fn no_page_that_its_caller_calls_not_executed_has_run() {
         });
         let mut calls = Vec::new();
         for nth in 0..6 {
-            let length = [9_000, 30_000, 300_000][random.usize(..3)] + nth;
+            let length = [9_000, 30_000, 250_000][random.usize(..3)] + nth;
             let timeout = [random.u32(1..30) * MS, MAX_TIMEOUT][random.usize(..2)];
             let (call, handle) =
                 network.start(1, NewCall { timeout, ..network.new_call(0, SINK, payload(length)) });

@@ -25,7 +25,7 @@ use crate::express::channel::Channel;
 use crate::express::head::CHEAP_BYTES;
 use crate::express::outbox::Outbox;
 use crate::express::outbox::orders::{Orders, announce, layout};
-use crate::express::page::{Leaving, PROMPT, Shard};
+use crate::express::page::{Leaving, MAX_LONE_PUSH_BYTES, MAX_PUSH_BYTES, PROMPT, Shard};
 use crate::failure::{Failure, Fault, Refusal};
 use crate::handoff::{Leg, MessageId, Order, PeersMessage, Report, ToBulk, ToExpress};
 use crate::memory::Buffer;
@@ -198,8 +198,9 @@ impl Long {
         }
         let (head, extent) = announce(channel, config, &message);
         let block = long_request(push.method, push.one_way, (&head, extent));
+        let most_bytes = if is_lone { MAX_LONE_PUSH_BYTES } else { MAX_PUSH_BYTES };
         // Only a head that probes repeat can take a page to the bulk lane.
-        let may_page = leased.is_some() && block.len() < CHEAP_BYTES / 2;
+        let may_page = leased.is_some() && extent.length <= most_bytes && block.len() < CHEAP_BYTES / 2;
         match if may_page { Leaving::new(message) } else { Err(message) } {
             Ok(page) => {
                 push.request = Request::Paging(page, extent);

@@ -18,6 +18,7 @@ use crate::MAX_BATCH_BYTES;
 use crate::config::Config;
 use crate::counters::Counters;
 use crate::crypto::{Keys, expand};
+use crate::express::page::MAX_PUSH_BYTES;
 use crate::express::{Event, NewCall, Paging, Read, RequestId, Sends, Sink, Watermarks};
 use crate::handoff::{ToBulk, ToExpress};
 use crate::route::Destination;
@@ -69,7 +70,8 @@ impl Forecast {
     pub fn expects_page(&self, call: &NewCall) -> bool {
         let expected = self.directory.expectations.of(call, self.page_bytes.start - 1, false);
         expected.is_some_and(|it| self.page_bytes.contains(&(it.bytes as usize)))
-            || self.page_bytes.contains(&call.body.len()) && self.directory.expectations.pushes_pages()
+            || (self.page_bytes.start..=MAX_PUSH_BYTES).contains(&call.body.len())
+                && self.directory.expectations.pushes_pages()
     }
 }
 

@@ -14,10 +14,16 @@ const BACKLOG_TIMES: u32 = 3;
 /// A port that even paced grants have overflowed gets no pages for this long.
 const OVERFLOW_LASTS: Duration = Duration::from_secs(3);
 
+/// The bulk lane's mean wait goes back about this far.
+const MEAN_OVER: Duration = Duration::from_millis(10);
+
 #[derive(Default)]
 pub struct Intake {
     /// How many messages are arriving that are too long to be pages.
     shards: AtomicUsize,
+    /// The mean wait of the bulk lane's messages, and when the latest came. Shards that race lose only a sample.
+    mean_wait_ns: AtomicU64,
+    sampled_at: AtomicU64,
     backlog_until: AtomicU64,
     rests_until: AtomicU64,
 }
@@ -43,10 +49,23 @@ impl Intake {
 
     /// Takes a message of this `channel` that the bulk lane `took` so long to bring.
     pub(in crate::express) fn on_message(&self, now: Time, took: Duration, channel: &Channel) {
-        self.on_wait(now, took.saturating_sub(2 * channel.least_round_trip()));
+        let waited = took.saturating_sub(2 * channel.least_round_trip());
+        // That lane has a few wait ten times as long as most. As pages they would take turns, and each wait for about the mean.
+        if self.mean_wait(now, waited) >= BACKLOG_AFTER {
+            self.on_wait(now, waited);
+        }
         if channel.flows.get().is_some_and(|flows| flows.has_overflowed()) {
             self.backlog_until.fetch_max((now + OVERFLOW_LASTS).0, Relaxed);
         }
+    }
+
+    /// Adds a message that has `waited` so long to the mean, and returns that.
+    fn mean_wait(&self, now: Time, waited: Duration) -> Duration {
+        let weight = (now - Time(self.sampled_at.swap(now.0, Relaxed))).div_duration_f32(MEAN_OVER).min(1.0);
+        let mean = Duration::from_nanos(self.mean_wait_ns.load(Relaxed)).mul_f32(1.0 - weight)
+            + waited.mul_f32(weight);
+        self.mean_wait_ns.store(mean.as_nanos() as u64, Relaxed);
+        mean
     }
 
     /// Takes a message that has waited so long.

@@ -17,6 +17,9 @@ pub(super) use self::window::Window;
 
 /// The longest page. A longer message gains more from the bulk lane's stripes than it loses by changing threads.
 pub const MAX_PAGE_BYTES: usize = 4 << 20;
+/// The longest request that is a page, and the longest if no other call is open. The bulk lane moves longer ones sooner.
+pub(super) const MAX_PUSH_BYTES: usize = 1 << 20;
+pub(super) const MAX_LONE_PUSH_BYTES: usize = 256 << 10;
 /// What one send carries. Less credit than this costs as much to give and to use.
 pub(super) const SEND_BYTES: usize = 64 << 10;
 /// Pages take only paths whose round trip is shorter. On a longer one a window that is safe to send unpaced carries too little.
