@@ -91,12 +91,17 @@ impl Checksum {
         let (mut sum, mut skipped) = (*self, (offset % BLOCK_BYTES as u64) as usize);
         let (mut start, mut rest) = (offset - skipped as u64, piece);
         while !rest.is_empty() {
-            let (mut block, found) = (ZEROS, length.saturating_sub(start).min(BLOCK_BYTES as u64) as usize);
-            file.read_exact_at(&mut block[..found], start).map_err(if_cut_short)?;
-            sum.flip(start, &block[..found]);
             let (new, later) = rest.split_at(rest.len().min(BLOCK_BYTES - skipped));
-            block[skipped..][..new.len()].copy_from_slice(new);
-            sum.flip(start, &block);
+            let found = length.saturating_sub(start).min(BLOCK_BYTES as u64) as usize;
+            if found == 0 && new.len() == BLOCK_BYTES {
+                sum.flip(start, new);
+            } else {
+                let mut block = ZEROS;
+                file.read_exact_at(&mut block[..found], start).map_err(if_cut_short)?;
+                sum.flip(start, &block[..found]);
+                block[skipped..][..new.len()].copy_from_slice(new);
+                sum.flip(start, &block);
+            }
             (start, rest, skipped) = (start + BLOCK_BYTES as u64, later, 0);
         }
         file.write_all_at(piece, offset).map(|()| *self = sum)
