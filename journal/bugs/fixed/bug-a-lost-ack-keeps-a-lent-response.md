@@ -14,7 +14,11 @@ bcfcbf23 stalls with pools under sixteen even without loss.
 ## Cause
 
 A long response is acknowledged once. The next word of it is the caller's floor, which cannot rise while an earlier or a fellow call waits for that very buffer.
-A probe of the waiting calls could repeat the acknowledgement. That has not been tried.
+
+## Fix
+
+For 2 s after a long response, each poll of a bundle whose handlers have not answered repeats the acknowledgements of its own responses, and of the bundles that have ended just before and after it.
+That needs no record of what was lost. A lost acknowledgement now costs one poll, which is 40 ms.
 
 ## Test
 
