@@ -63,7 +63,7 @@ pub struct InBulk {
     /// The calls whose responses are being sent, by the bulk lane or as pages.
     pub sending: Mask,
     pub pages: Option<Box<Pages>>,
-    /// Its request was long, and came so quickly that its caller's next may be a page.
+    /// Its request had a page's length, and came so quickly that its caller's next may be one.
     pub earns_lease: bool,
 }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::{Context, Inbound};
 use crate::express::block::{leased_bytes, parse_long_request};
 use crate::express::outbox::orders::layout;
-use crate::express::page::BACKLOG_AFTER;
+use crate::express::page::{BACKLOG_AFTER, MAX_PUSH_BYTES};
 use crate::express::server::long::Push;
 use crate::express::server::served::{Asked, Served};
 use crate::express::server::work::{Announced, BundleId, Requests};
@@ -99,7 +99,8 @@ impl Inbound {
     /// Takes the whole `body` of a request that has been announced.
     pub(super) fn finish_push(&mut self, first: Seq, body: Bytes, cx: &mut Context<'_>) {
         let push = self.change(first, cx, |served, way| {
-            served.in_bulk.earns_lease = way.cx.now < served.accepted_at + BACKLOG_AFTER;
+            served.in_bulk.earns_lease =
+                body.len() <= MAX_PUSH_BYTES && way.cx.now < served.accepted_at + BACKLOG_AFTER;
             served.in_bulk.push.take()
         });
         let Some(push) = push.flatten() else { return };
