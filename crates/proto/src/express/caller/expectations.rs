@@ -18,7 +18,7 @@ const FADING_PARTS: u32 = 8;
 /// The methods that have had long responses.
 pub struct Expectations {
     entries: [Entry; METHODS],
-    /// A server has offered to take this endpoint's requests as pages.
+    /// A server has offered to take this endpoint's requests as pages, and none has met a backlog since.
     has_lease: AtomicBool,
 }
 
@@ -76,9 +76,9 @@ impl Expectations {
         self.has_lease.load(Relaxed)
     }
 
-    pub fn on_lease(&self) {
-        if !self.pushes_pages() {
-            self.has_lease.store(true, Relaxed);
+    pub fn set_pushes_pages(&self, does: bool) {
+        if self.pushes_pages() != does {
+            self.has_lease.store(does, Relaxed);
         }
     }
 

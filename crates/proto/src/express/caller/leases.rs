@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Caller;
 use super::bundle::{Bundle, PeerKey, Stage};
 use crate::express::block::no_page_request;
-use crate::express::page::{LEASE_LASTS, MAX_LEASE_BYTES};
+use crate::express::page::{BACKLOG_AFTER, LEASE_LASTS, MAX_LEASE_BYTES};
 use crate::units::{Seq, Time};
 use crate::wire::bundle::{Echo, Says};
 
@@ -25,6 +25,14 @@ impl Lease {
 }
 
 impl<T> Caller<T> {
+    /// Takes a request that the bulk lane `took` so long to send to `peer`. A server with a backlog would only decline pages.
+    pub(super) fn on_push_sent(&mut self, peer: PeerKey, took: Duration) {
+        if took >= BACKLOG_AFTER {
+            self.peers.all[peer].link.iter_mut().for_each(|link| link.lease = None);
+            self.peers.directory.expectations.set_pushes_pages(false);
+        }
+    }
+
     /// Takes a lease, or a grant or a fetch for the request of the bundle that begins with `first`.
     pub(super) fn hear_of_push(
         &mut self,
@@ -36,7 +44,7 @@ impl<T> Caller<T> {
         if let Says::Lease(bytes) = says {
             **link.lease.get_or_insert_default() =
                 Lease { bytes: bytes.min(MAX_LEASE_BYTES), until: arrived_at + LEASE_LASTS };
-            self.peers.directory.expectations.on_lease();
+            self.peers.directory.expectations.set_pushes_pages(true);
             return;
         }
         let Some(key) = link.find(first) else { return };

@@ -409,6 +409,8 @@ impl<T> Caller<T> {
                 _ => {
                     push.request = Request::Gone;
                     flight.on_request_sent(now);
+                    let (peer, took) = (bundle.peer, now - flight.left_at);
+                    self.on_push_sent(peer, took);
                     self.free_if_ended(key, false);
                     self.set_timer(now, key);
                 }
