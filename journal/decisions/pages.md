@@ -11,7 +11,7 @@ A pull's request carries its credit, and the response comes in the call's own ch
 Instead each partition has a small window that follows delay, and an endpoint takes pages only while its scheduler has nothing to decide.
 Whatever needs a plan takes the bulk lane as before: a backlog of 40 ms, a message of over 4 MiB, a round trip of 1 ms, or heavy loss. So pages need no pacing, no fairness grants and no sharing between endpoints.
 
-The price is that pages gain nothing while a shard arrives, across zones, or for a method's first call. And the bulk lane keeps its lone grants, spinning, convoys and held reports, which pushes still use.
+The price is that pages gain nothing while a shard arrives, across zones, or for a method's first call. And the bulk lane keeps its lone grants, spinning, convoys and held reports, which longer messages still use.
 
 **Pages have no channels of their own**, as [the wire's sketch](wire-version-4.md#pages) had it. The window keeps what a step can queue behind to 512 KiB.
 
@@ -48,7 +48,7 @@ Holding pulls changed the draws of other simulated loads, and so showed four fau
 ## What was wrong
 
 - **A server was told of long responses only after 16, or after the last.** An independent review lent responses from a bounded pool, and the calls that were still open waited for their deadline.
-  Now each is acknowledged within 1 ms, unless a floor has done it. An ack is not repeated, so after a lost one the server waits for the next floor.
+  Now each is acknowledged within 1 ms, unless a floor has done it, and polls repeat that.
 - **On a link of 10 Mbit/s with a deep buffer, pages were sent twice**, and 75 of 320 calls that fitted failed. Their credit lapsed, and the bulk lane sent them again.
   The window heard only the bare chunks, which were quick, and so grew. Now only bytes are samples, also after their page has gone, and one that is 20 ms late makes pages rest.
   That alone still failed 15 calls, since each rest was over by the next step. So after such bytes a channel gets no credit while its latest response in the bulk lane was that slow.
@@ -61,6 +61,5 @@ Holding pulls changed the draws of other simulated loads, and so showed four fau
 
 ## What is missing
 
-- **Pushes still take the bulk lane.** A design with leases was built and not taken. A server leased 128 KiB for 50 ms to its only pusher, and granted all else.
-  It passed its own tests and the bound under overload, but failed `marks_do_not_keep_a_busy_receivers_link_idle` and six scripted tests.
+- Pushes came later: see [pushed pages](pushed-pages.md).
 - Nothing has been measured on a real network card, where packets of different channels may not be coalesced.
