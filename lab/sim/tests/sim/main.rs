@@ -16,5 +16,6 @@ mod recovery;
 mod scenarios;
 mod sender;
 mod shared_ports;
+mod slow_links;
 mod stalls;
 mod swarm;
