@@ -1,7 +1,8 @@
 //! A second UDP port from which echoes leave (rule C4).
 //!
 //! The flow from a lane's own port may be dead while others pass, as when a router still ties it to a server that has moved. The lane
-//! then finds a live path by itself (rule P2), so UDP counts as blocked only if an echo from this port is lost too.
+//! then finds a live path by itself (rule P2), so an echo from this port takes a caller off TCP. It never keeps one from falling back,
+//! since the lane cannot send by this port, and may find no live path in time.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -19,7 +20,7 @@ use crate::{Carrier, echo, lock};
 /// tracked flow for each peer, which rules out a port for each echo.
 const LASTS: Duration = Duration::from_secs(10);
 
-/// One port for all peers of each IP version. It is open only while some peer's echoes are being lost.
+/// One port for all peers of each IP version. It is open only while some peer's packets go by TCP.
 #[derive(Default)]
 pub struct SparePort([Mutex<Weak<Unshared<UdpSocket>>>; 2]);
 
