@@ -19,7 +19,7 @@ Only those with figures were built.
 | What shows that UDP is blocked | Silence only raises a doubt. Eight echoes decide, which are answered ahead of the lanes' queues | Silence alone: an overloaded server is silent too, and would draw a connection from every caller just then |
 | The handshake | A knock and a greeting, and then three messages signed by a key that both hold, before any packet | The session's own HELLO over the connection. Strangers' packets would then reach the lanes, a recorded HELLO would hold a connection, and with only P+1 closed the WELCOME by UDP always wins |
 | Sparing another program at the port | The caller sends one byte and waits for a greeting, which costs a round trip | A server that speaks first, which would send that program nothing. But TLS shares the port, and its clients speak first. A bit in the WELCOME, which says nothing before a first contact or after a restart |
-| A dead flow beside live ones | Once an echo is lost, the next also leave by one spare port, which is replaced every 10 s | The lanes' own source ports, which are replaced when they get no answer: echoes to one blocked peer would take them from healthy peers. A port for each echo, which fills routers' tables |
+| A dead flow beside live ones | While TCP carries the packets, echoes also leave by one spare port, which is replaced every 10 s | Using that port before the fallback too, which [failed calls](../bugs/fixed/bug-the-spare-port-kept-a-caller-from-tcp.md). The lanes' own source ports, which are replaced when they get no answer: echoes to one blocked peer would take them from healthy peers. A port for each echo, which fills routers' tables |
 | A wrong key | For 600 ms the caller's own hellos draw a REJECT that it makes itself | A second way to word errors. With the REJECT, rule F3 and certificates' own reasons apply as by UDP |
 | Rations of attempts | None of its own: an attempt needs a doubt, and a doubt needs a try, which the retry budget rations | A token bucket for connections |
 | Probes and tests of the MTU over TCP | They stay. Their budgets bound the waste | Switching them off, which is a mode in both lanes |

@@ -23,7 +23,7 @@ Any program at that port might have done the same, so the fault is the caller's.
 ## Fix
 
 - A caller sends one byte, and no more until the server has answered as Lanebreak does (rule C2). That costs a round trip for each connection.
-- Once an echo is lost, the next also leave by a spare port (rule C4). So a caller with one dead flow neither connects nor stays on TCP.
+- Echoes also leave by a spare port (rule C4). So a caller with one dead flow does not stay on TCP.
 
 ## Tests
 

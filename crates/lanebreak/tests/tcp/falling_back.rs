@@ -137,6 +137,16 @@ fn a_caller_whose_first_flows_are_dead_leaves_tcp_once_other_flows_pass() {
     });
 }
 
+/// An echo's datagram has 18 bytes, so only the spare port's get through.
+#[test]
+fn an_echo_that_no_call_can_follow_keeps_no_caller_from_tcp() {
+    in_own_network(|| {
+        block(&["udp sport { 7500, 7501 }", "udp length != 18"]);
+        let (_server, caller) = pair();
+        eventually(|| call(&caller, 100).is_ok());
+    });
+}
+
 #[test]
 fn a_firewall_that_forgets_its_flows_has_both_lanes_connect_again_when_one_finds_out() {
     in_own_network(|| {
