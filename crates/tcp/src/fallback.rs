@@ -81,7 +81,7 @@ pub fn doubt(carrier: &Arc<Carrier>, target: Target) -> Option<impl Future<Outpu
         .clone();
     drop(tasks);
     let dialer = Dialer { carrier: carrier.clone(), host, local, target };
-    Some(Task { dialer, signals, returned, is_carrying: false, has_carried: false, hurry: None }.run())
+    Some(Task { dialer, signals, returned, uses_spare_port: false, has_carried: false, hurry: None }.run())
 }
 
 struct Task {
@@ -89,8 +89,8 @@ struct Task {
     signals: Arc<Signals>,
     /// It changes with each echo that returns.
     returned: watch::Receiver<()>,
-    /// While TCP carries the packets, echoes leave by the spare port too.
-    is_carrying: bool,
+    /// Once TCP has carried the packets for a round of echoes, those leave by the spare port too.
+    uses_spare_port: bool,
     has_carried: bool,
     /// When the last connection broke, and how long it had taken to make.
     hurry: Option<(Instant, Duration)>,
@@ -188,7 +188,7 @@ impl Task {
         let in_use = self.dialer.carrier.take_up(&open, 0, wants);
         let (peer, port) = (self.dialer.target.peer, self.dialer.target.address().port());
         self.dialer.host.on_reached(peer);
-        (self.has_carried, self.is_carrying) = (true, true);
+        self.has_carried = true;
         static LOGGED: [Seldom; 2] = [const { Seldom::new() }; 2];
         LOGGED[0].then(|| {
             tracing::warn!(%peer, "UDP does not pass to the peer's port {port} and back, so its packets go by TCP, which is slower");
@@ -199,13 +199,13 @@ impl Task {
                 // What has broken one lane's connection has most likely broken the other's, which would take as long to find out.
                 let bulk = self.dialer.carrier.connection_to(Port::Bulk.of(peer), 0);
                 bulk.filter(|_| self.dialer.target.port == Port::Express).inspect(|(bulk, _)| bulk.end());
-                (self.hurry, self.is_carrying) = (Some((Instant::now(), took)), false);
+                (self.hurry, self.uses_spare_port) = (Some((Instant::now(), took)), false);
                 return Outcome::Broke { was_in_use: was_in_use || open.take_use() };
             }
             is_back = self.await_udp(&open, &mut was_in_use) => is_back,
         };
         drop(in_use);
-        self.is_carrying = false;
+        self.uses_spare_port = false;
         if is_back {
             LOGGED[1].then(|| tracing::info!(%peer, "UDP passes to the peer's port {port} again, so its packets have left TCP"));
         }
@@ -240,7 +240,7 @@ impl Task {
             if has_answered && self.udp_answers(1, ECHO_EVERY.0).await {
                 return true;
             }
-            *is_in_use = connection.take_use();
+            (*is_in_use, self.uses_spare_port) = (connection.take_use(), true);
             used_at = if *is_in_use { Instant::now() } else { used_at };
         }
         false
@@ -261,7 +261,7 @@ impl Task {
         let Dialer { carrier, host, local, target } = &self.dialer;
         let request = echo::request(self.signals.nonce);
         host.send_by_udp(target.port, target.address(), &request);
-        if self.is_carrying {
+        if self.uses_spare_port {
             spare_port::send(carrier, local.ip(), target.address(), &request);
         }
     }

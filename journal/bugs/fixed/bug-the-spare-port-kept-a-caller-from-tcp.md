@@ -12,8 +12,8 @@ An echo that returned to the spare port showed that UDP worked, so the caller di
 
 ## Fix
 
-The spare port is used only while TCP carries the packets, to learn that UDP is back. A caller that then finds no path falls back again.
-On a machine with a load average of 600, 1 of 120 callers still had an error, for one long request. That was not traced.
+The spare port is used only once TCP has carried the packets for a second, to learn that UDP is back. A caller that then finds no path falls back again.
+A first try used it from the moment of the fallback. The caller then left TCP within a millisecond, 1 of 120 still had an error, and the test below failed.
 
 ## Test
 
