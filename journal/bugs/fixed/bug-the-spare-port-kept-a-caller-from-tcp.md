@@ -13,7 +13,7 @@ An echo that returned to the spare port showed that UDP worked, so the caller di
 ## Fix
 
 The spare port is used only once TCP has carried the packets for a second, to learn that UDP is back. A caller that then finds no path falls back again.
-A first try used it from the moment of the fallback. The caller then left TCP within a millisecond, 1 of 120 still had an error, and the test below failed.
+A first try used it from the moment of the fallback. The caller then left TCP within a millisecond, 1 of 120 still had an error, and the test below failed. With the round, none of 120 had one.
 
 ## Test
 
