@@ -9,4 +9,6 @@ Each showed in a long run, and none has been traced to a cause. When one is repr
 | One response stalled for 624 ms as a hop began to drop packets with ECN. Seen once | [An earlier audit](audit-of-wire-version-3.md) | |
 | Two calls of one step expired after 0.19 s of their 1.9. Seen once | [The same audit](audit-of-wire-version-3.md) | |
 | While a caller pushed shards, its steps' P99 was now and then five times the previous release's | [Three versions in turn](three-versions-in-turn.md) | |
+| Over TCP, half of a caller's connections were dropped in silence. The dead ones were found one after another, in 0.55 to 0.8 s each, and a pull of 6 MB failed in 5 trials of 89 | An independent review of version 0.2 | |
+| Streams whose own endpoint closed now and then ended `SessionLost`, or a bare "unknown". It did not repeat alone | An independent review of version 0.2 | |
 | On 256 overloaded VMs, calls ended late, calls between healthy hosts failed, and one push of 256 gave up on a live server | [256 machines](256-machines.md) | |

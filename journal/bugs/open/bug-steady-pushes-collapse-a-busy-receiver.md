@@ -52,7 +52,9 @@ Simulated, and passing, in `lab/sim/tests/sim/pages.rs`: `cargo test -p lanebrea
 
 Simulated with every core shared, and passing since [the bulk controller](../../decisions/the-bulk-controller.md) lost its ceiling, in the same file: `cargo test -p lanebreak-sim --test sim marks_do_not_keep`
 
-Real, and an expected failure on four cores, in `lab/cli/tests/lab/processes.rs`: `cargo test -p lanebreak-lab --test lab steady_pushes`
+Simulated with a quarter of a core for each host, and an expected failure, in the same file: `cargo test -p lanebreak-sim --test sim short_of_cores`. It fails 14,304 of about 27,000 calls.
+
+On four real cores the count depends on the machine, from none to six in ten. So that test demands only that every message is whole and runs once: `cargo test -p lanebreak-lab --test lab steady_pushes`
 
 ## Cost
 

@@ -311,6 +311,18 @@ fn a_receiver_that_falls_behind_steady_pushes_does_not_collapse() {
     assert!(errors == 0 && stall_ms < 500, "{errors} errors, and a stall of {stall_ms} ms");
 }
 
+/// The same where each host gets a quarter of one core, as when all 22 share a few.
+#[test]
+fn steady_pushes_among_hosts_that_are_short_of_cores_fail_no_call() {
+    let mut workload = scenarios::find("starve").unwrap().build(1, 1.0);
+    workload.topology.host_cores = 1;
+    let busy = Fault::outage(0, Action::Busy, 0, 6 * SECOND);
+    workload.faults.push(Fault { target: Target::All, value: 300.0, ..busy });
+    let history = run(&workload, Options { hosts: Hosts::Plain, seed: 1, ..Options::default() });
+    let bug = "bug-steady-pushes-collapse-a-busy-receiver";
+    expect_excess(bug, "calls failed", errors_and_stall_ms(&history).0, 0..=16_000);
+}
+
 /// Rules B1 and B4. Every host has half of its cores' time, so chunks come in clumps. Those are marked, though the link has room.
 #[test]
 fn marks_do_not_keep_a_busy_receivers_link_idle() {
