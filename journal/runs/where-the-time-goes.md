@@ -111,3 +111,7 @@ Whole, Ends and Once held in every run of Lanebreak. Among 200 servers `tcp-care
 ## What followed
 
 [Send threads now read the answers](../decisions/send-threads-read-the-answers.md), which brought the one machine's P99 to 1,200 us, or 0.40 of TCP's. That entry says what stands in the way of 0.33. The traced tables have not been made again since.
+
+## Again, for 0.2.0
+
+**The question.** Pages, the windows and the gates have changed since. Where does the main job's time go now, among 50 and 200 servers on machines of their own?
