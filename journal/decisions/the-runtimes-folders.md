@@ -2,7 +2,7 @@
 
 ## The problem
 
-`crates/lanebreak/src` had 48 loose files beside 12 folders, and most of them formed one cycle of imports. A reader could not tell which part a file belonged to.
+`crates/lanebreak/src` had 59 loose files, tests included, beside 13 folders, and most of them formed one cycle of imports. A reader could not tell which part a file belonged to.
 
 ## Options
 
@@ -14,7 +14,7 @@
 
 ## What had to move
 
-Eleven imports pointed upwards. Each was a type or a constant in the wrong place, and none needed a trait:
+About a dozen imports pointed upwards. Each was a type or a constant in the wrong place, and none needed a trait:
 
 - A held call's `Check` went to the lane that makes it, and its answer stayed with the names.
 - The lane takes a peer's hash, and the spans take anything that can be displayed, in place of `Peer`.
