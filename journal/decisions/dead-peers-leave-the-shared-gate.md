@@ -19,6 +19,7 @@ The congestion windows already gave such calls' slots back, and the gates did no
 |---|---|---|
 | 51 VMs, 3,000 calls a second each | 6,396 | 0 |
 | 51 VMs, 2,500 | 835 | 0 |
+| 200 VMs, 1,800, on two seeds | 8,248; 20,538 | 0; 6,802, of [another cause](../bugs/open/bug-peers-that-return-together-shut-the-shared-window.md) |
 | The longest call to a living peer in `calls_to_dead_peers_do_not_fill_the_shared_gate` | 476 ms | 82 ms |
 
 The VMs' rows are one run each, in turn, of one binary with a switch (bcf29960, `LB_X=1`).

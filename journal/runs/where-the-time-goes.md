@@ -115,3 +115,62 @@ Whole, Ends and Once held in every run of Lanebreak. Among 200 servers `tcp-care
 ## Again, for 0.2.0
 
 **The question.** Pages, the windows and the gates have changed since. Where does the main job's time go now, among 50 and 200 servers on machines of their own?
+
+The job and the VMs' sizes are as above: 300 steps a second, and four waves of 50 shards of 2 MB. Three runs are of 61e8ae7e and four of fd457bae, which adds pushed pages. They took turns with the rivals, and cells are medians and ranges.
+**This caller was far slower than the earlier one:** the hypervisor took 1.3 to 4 of its eight cores. So the two tables cannot be compared. Whole and Once held in every run.
+
+| 51 VMs, ms | Limit | Lanebreak, seven runs | bcfcbf23, seven | `tcp-careful`, three |
+|---|---|---|---|---|
+| Quiet P50 | 3.8 | 16 (12 to 109) | 16 (13 to 30) | 14 (11 to 20) |
+| Quiet P99 | 3.8 | 52 (41 to 383) | 74 (41 to 272) | 56 (35 to 141) |
+| Flood P50 | 3.8 | 60 (25 to 83) | 43 (24 to 166) | 23 (14 to 31) |
+| **Flood P99** | 3.8 | **463 (106 to 621)** | 246 (145 to 1,365) | 324 (101 to 400) |
+| Goodput of runs with no failure, Gbit/s | 0.9 | 0.49 to 0.73 | 0.55 to 0.73 | |
+| Failed shards | | 14 of 1,400 | 60 of 1,400 | 282 of 600 |
+| Cores that the hypervisor took | 0 | 2.3 | 2.7 | 1.8 |
+| Cores of the caller's tunnel thread in a wave | 1 | 0.76 | 0.71 | 0.75 |
+| *The first three runs, pooled* | | | | |
+| Typical step: handlers began (half; 90%; last) | | 6.1; 9.0; 13 | 4.4; 8.0; 13 | 4.1; 7.3; 12 |
+| and it ended | | 66 | 29 | 23 |
+| Slowest 1%: handlers began (half; 90%; last) | | 6.4; 11; 18 | 5.1; 8.6; 21 | 6.0; 22; 188 |
+| and they ended | | **592** | 224 | 348 |
+| Shards ended (half; 90%; last) | 890 | 931; 1,401; 1,470 | 717; 1,145; 1,250 | 1,838; never; never |
+
+The limits are counted as before. In the other four runs the typical step took 48 ms, for bcfcbf23's 57, and the slowest 465, for 409.
+**Our median P99 is nearly twice bcfcbf23's, and these runs cannot say whether that is a regression.** The ranges overlap, and the tail follows the hypervisor. The earlier table had 145 for 253.
+
+In a wave the caller's bulk threads ran on 0.7 cores and waited for 0.5 to 0.7, and its workers ran on 0.4 and waited for 0.3 to 0.4. The tunnel's other threads ran on 0.6 and waited for 1.7 to 3.4. A server's own threads ran on 0.05 cores. Nothing touches a disk.
+
+**Why the last were last.** Again their handlers began as early as a typical step's, so 97% of their time is on the way back, through the caller's tunnel.
+
+| 201 VMs, shards of 0.5 MB, at 61e8ae7e, ms | Lanebreak, two runs | `tcp-careful`, one |
+|---|---|---|
+| Quiet P50; P99 | 20 and 22; 89 and 221 | 17; 58 |
+| Flood P50; P99 | 116 and 74; 1,013 and 929 | 682; never |
+| Failed calls | 59 and 314, of 800 shards | 8,169 |
+| Typical step: handlers began (half; 90%; last), first run | 8.1; 11; 18 | 6.8; 50; 307 |
+| Slowest 1%, likewise | 83; 86; 90 | 7.1; 297; 1,676 |
+| Shards ended, likewise | 1,116; 1,794; never | never |
+| Cores that the hypervisor took; that the tunnel's threads waited for | 2.4 and 2.7; 5.1 and 6.1 | 1.4; 4.6 |
+
+A further run of each is void, since not all hosts had started.
+
+### What stands in the way of twice the limit
+
+The shards end at 1.7 times their limit. The steps are far from theirs, and on these VMs two things stand in the way.
+
+1. **The machines.** With no flood the P99 is 14 times the limit, and TCP's is 15. No transport can mend that.
+2. **A full tunnel has no priorities.** Answers wait in it behind shards, for threads that themselves wait for two or three cores. Careful TCP's typical step is under half of ours because it leaves the tunnel slack, and it fails half of the shards for that.
+
+So these VMs say little about the transport's own tail. That is measured [on one machine](#one-machine), whose traced table was not made again.
+
+### The four hard cases
+
+| Case | What was found |
+|---|---|
+| 1. Shards do not yield to heavy steps | It repeats: at 1,250 steps a second the flood's P50 was 346 ms, and no call failed. But that load hardly fits. The steps take 0.4 Gbit/s each way and the shards need 0.42, with the tunnel's thread 97% busy. `tcp-careful` had 1,546 ms and failed 23,208 calls. A run at 700 steps failed 72,219 calls while the hypervisor took 5.2 cores, and so says nothing. Not mended |
+| 2. So many resends | **It was the counter.** A caller polls a shard that waits its turn every 80 ms, and the server repeats its head. The new lane counted each as a retransmission, and operators are told to read those as loss. It no longer does (78100d5e): a simulated wave with no loss counted 268, and now 0. The first three runs above had 106, 282 and 257, for 255, 931 and 505 lost packets |
+| 3. A wave that cannot fit | It did not repeat on a calm caller: 63 shards of 16 MB arrived in four waves, which is 1.06 Gbit/s, with the tunnel's thread 94% busy. With 3.9 cores stolen, 17 arrived. [The known bug](../bugs/open/bug-an-overloaded-receiver-finishes-less-than-fits.md) covers the rest |
+| 4. A pusher overruns its tunnel | It repeats, in the simulator too, and matters most: steps take 7 to 24 times as long as beside pulls. No small change cures it, so [it is an open bug](../bugs/open/bug-a-pusher-fills-a-queue-that-it-cannot-see.md) |
+
+These runs and [those of faults](faults-on-separate-machines.md) took 186 core-hours.
