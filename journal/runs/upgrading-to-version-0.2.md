@@ -1,6 +1,6 @@
 # Installing version 0.2, and upgrading to it
 
-Three questions: does the package install outside its checkout, do programs of the last release (bcfcbf23) still run, and do stored files still open? These checks were made on c7ca18d3.
+Three questions: does the package install outside its checkout, do programs of the last release (bcfcbf23) still run, and do stored files still open? These checks were made on c7ca18d3. On e66b3770, `cargo install` and the build of the Rust programs were repeated, but nothing was run.
 
 ## Installing by a git URL
 
