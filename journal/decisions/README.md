@@ -4,6 +4,12 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 
 ## Since bcfcbf23
 
+- [A pass finishes what it starts](a-pass-finishes-what-it-starts.md)
+- [Calls to dead peers leave the shared gate](dead-peers-leave-the-shared-gate.md)
+- [Pushed pages](pushed-pages.md)
+- [The runtime's folders](the-runtimes-folders.md)
+- [OpenTelemetry traces a Python endpoint through a subclass](tracing-is-a-subclass.md)
+- [Tuning the short call](tuning-the-short-call.md)
 - [An event loop's answers leave together](answers-of-an-event-loop.md)
 - [Methods that are declared idempotent](idempotent-methods.md)
 - [Many quiet peers](many-quiet-peers.md)

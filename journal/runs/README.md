@@ -2,6 +2,14 @@
 
 ## Since bcfcbf23
 
+- [A stranger follows a call and a page](a-stranger-follows-a-call-and-a-page.md)
+- [Faults on separate machines](faults-on-separate-machines.md)
+- [Overload at the release](overload-at-the-release.md)
+- [Streams and gRPC on the lane of bundles](streams-and-grpc-on-the-new-lane.md)
+- [The check of tests for version 0.2](the-check-of-tests-for-version-0.2.md)
+- [The check of the weaker tests](the-check-of-the-weaker-tests.md)
+- [The targets of version 0.2](the-targets-of-version-0.2.md)
+- [Installing version 0.2, and upgrading to it](upgrading-to-version-0.2.md)
 - [The one lane beside the release](the-one-lane-beside-the-release.md)
 - [The planted bugs, in the lane of bundles](planted-bugs-in-the-lane-of-bundles.md)
 - [The check of tests after the old lane](the-check-of-tests-after-the-old-lane.md)
