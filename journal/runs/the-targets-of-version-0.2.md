@@ -20,7 +20,7 @@ bcfcbf23 ran in turn with it, and its ratios are to the same runs of TCP. Figure
 | `hot`: failed calls; step P99 | None; 1.0 | 526,776; over 1,000 | None; 1.13 | Failures met on a calm host, P99 missed |
 | Every call to another peer: CPU | 1.0 | Not measured (1.1) | 1.15 | Missed |
 | `busy` and `sparse` with an owner: CPU | 0.65; 0.8 | | Not measured | |
-| Python's steps over pyzmq's: P50; the servers' CPU | 1.0; 1.0 | (1.8; 2.0) | Not measured |  |
+| Python's steps over pyzmq's: P50; the servers' CPU | 1.0; 1.0 | 1.06; 1.27 | 0.85; 0.89 | Met with asyncio. With threads 1.43; 1.90, and a tenth slower than bcfcbf23 |
 | A million calls a second from 10,000 callers, on eight cores | | Not measured | [250,000 with no failure, and 48% fail at 500,000](../decisions/tuning-the-short-call.md#what-is-left-and-why) | Missed |
 | Files that a call runs; locks at each end; tuned constants | 30; 1; 40 | (90; 11 in all; 97) | [166; 3 and 5; 120](../decisions/tuning-the-short-call.md#what-a-call-does) | Missed |
 
@@ -47,7 +47,7 @@ The rows of the mesh are of its one calm turn: see [below](#the-mesh).
 | | Target | bcfcbf23 | 0.2.0 | |
 |---|---|---|---|---|
 | Floods of 16 KB over TLS: pulled; pushed | 1.15; 1.0 | 0.51; 0.24 | 1.03; 0.71 | Missed |
-| Pulled floods of 64 KB to 64 MB | 1.0 | 0.81 to 2.22 | 1.38 to 1.77 | Met on that rig. Pulls of 4 MB fell from 57 to 46 Gbit/s |
+| Pulled floods of 64 KB to 64 MB | 1.0 | 0.81 to 2.22 | 1.38 to 1.77 | Met on that rig. `bench-bulk` has 0.95 at 1 MB, and 1.04 or more elsewhere. Pulls of 4 MB fell from 57 to 46 Gbit/s |
 | Pushed floods of those sizes | 1.0 | 0.38 to 1.73 | 0.89 to 1.33 | Missed under 1 MB |
 | Lone calls of 16 to 256 KB | 1.2 | 0.37 to 1.02 | 0.55 to 1.69 | Met in two cases of six |
 | Step P99 beside pulled pages, over the quiet one | 2 | (9 to 12) | 2.1 at 10 Gbit/s, 6.2 at 25 | Missed |
@@ -154,3 +154,33 @@ So the flood P99 has halved with the defaults, at 6% less goodput. The new build
 | | TCP | 3315, *810, 631* | None | 1103, *4301, 5585* | 1590, *10939, 12759* | 7.8, *17.5, 20.6* |
 
 In the disturbed runs of `hot`, 39 calls of 0.2.0 ended late, 11,310 of bcfcbf23, and over a million of TCP in each. [Three calm runs of nearly this code](../decisions/tuning-the-short-call.md#each-change-alone) had a saturated rate of 1.18 to 1.25, and a hot P99 of 1.01 to 1.75.
+
+### Python
+
+`crates/python/bench/steps.py --seconds 1 --open-steps 1`, the new script with each version's package. The host was calm.
+
+| | Version | P50, us | P99 | The caller's CPU | The servers' |
+|---|---|---|---|---|---|
+| asyncio | bcfcbf23 | 906, 931, 921 | 1445, 1444, 1508 | 778, 849, 842 | 2583, 2625, 2514 |
+| | 0.2.0 | 702, 756, 743 | 1017, 1118, 1189 | 799, 861, 820 | 1698, 1863, 1858 |
+| Threads | bcfcbf23 | 1138, 1191, 1120 | 1629, 1800, 1792 | 935, 978, 953 | 3617, 3754, 3587 |
+| | 0.2.0 | 1159, 1253, 1298 | 1713, 1821, 1927 | 998, 1088, 1132 | 3707, 3944, 4038 |
+| pyzmq | Beside bcfcbf23 | 810, 904, 869 | 1217, 1310, 1282 | 926, 1027, 993 | 1959, 2143, 2037 |
+| | Beside 0.2.0 | 836, 922, 876 | 1168, 1289, 1296 | 952, 1075, 1013 | 1983, 2139, 2079 |
+
+`lab/languages/bench.py calls` was given 10 s in each turn, and printed nothing in that time. So **Go's and C's own calls were not measured**. Nor were checkpoints to many hosts.
+
+### Pulls
+
+`scripts/bench-bulk 4 4 1500 100`, with 0.2.0 only. A limit of 28 s cut it off before its lone calls and pushes.
+
+| Pulls | Gbit/s | Over TLS | Over TCP |
+|---|---|---|---|
+| 64 MB alone | 46.9, 33.9, 46.8 | 5.94, 3.87, 5.18 | 2.23, 1.25, 2.89 |
+| 16 MB | 48.7, 45.9, 49.4 | 1.44, 1.50, 1.23 | 0.70, 0.89, 0.74 |
+| 4 MB | 40.1, 37.4, 34.6 | 1.06, 1.04, 0.92 | 0.46, 0.49, 0.31 |
+| 1 MB | 38.1, 31.2, 35.8 | 0.95, 0.69, 1.03 | 0.32, 0.33, 0.32 |
+| 256 KB | 37.5, 36.1, 34.1 | 1.11, 1.07, 1.02 | 0.33, 0.66, 0.36 |
+| 64 KB | 35.2, 38.3, 34.2 | 1.18, 1.12, 1.11 | 0.44, 0.59, 0.45 |
+| 16 KB | 17.8, 22.5, 22.6 | 0.88, 0.91, 0.87 | 0.47, 0.60, 0.51 |
+| 8 KB | 8.0, 9.1, 8.7 | 0.54, 0.61, 0.54 | 0.51, 0.48, 0.43 |
