@@ -2,6 +2,7 @@
 
 ## Since bcfcbf23
 
+- [The audit of version 0.2](the-audit-of-version-0.2.md)
 - [A stranger follows a call and a page](a-stranger-follows-a-call-and-a-page.md)
 - [Faults on separate machines](faults-on-separate-machines.md)
 - [Overload at the release](overload-at-the-release.md)

@@ -28,16 +28,16 @@ The rows of the mesh are of its one calm turn: see [below](#the-mesh).
 
 ## Overload
 
-**No row was measured on the final code**, or in turn with bcfcbf23. These are [of 70e12a4d, and for the mesh of 7ff5531f](overload-at-the-release.md).
+[Three runs of the final code](overload-at-the-release.md#the-final-code), not in turn with bcfcbf23. Python's handlers were not measured again.
 
 | At two and four times the capacity | Target | bcfcbf23 | Measured | |
 |---|---|---|---|---|
-| Blocking handlers of 200 us: share of the best rate | 90%, none unknown, P99 under 300 ms | (27%; 16%) | 91% or more, none, 203 to 253 ms | Met |
-| Of 20 ms: calls a second | 45 | (0) | 48 | Met |
-| 64 callers: calls in whole steps | 425 | (21) | Blocking 438 to 468, async 384 to 432 | At times missed |
-| A mesh of 48 on three cores | 85%; 55% | (37 to 71%; 0 to 40%) | 4 and 40% at 2.4 times; under 1% at 4.9 | Missed |
-| Back to normal: a server; the mesh | 0.3 s; 3.3 s | (1 to 3.6; 5.3) | 0.18, 0.22, 0.49; over 5.9 | At times missed; missed |
-| A load that fits gets no error: a burst; a quota | None | | 0, 0, 173; about 41,000 of 144,000, simulated | Missed |
+| Blocking handlers of 200 us: share of the best rate | 90%, none unknown, P99 under 300 ms | (27%; 16%) | 95% or more, none, 230 to 253 ms | Met |
+| Of 20 ms: calls a second | 45 | (0) | 49 | Met |
+| 64 callers: calls in whole steps | 425 | (21) | Blocking 411 to 426, async 411 to 444 | Met in two runs of six |
+| A mesh of 48 on three cores | 85%; 55% | (37 to 71%; 0 to 40%) | 79, 88, 100%; 35 to 39% | Met in two runs; missed |
+| Back to normal: a server; the mesh | 0.3 s; 3.3 s | (1 to 3.6; 5.3) | 0.16 to 0.22; 3.3 to 4.5 | Met; met in one run |
+| A load that fits gets no error: a burst; a quota | None | | 0, 0, 0; about 41,000 of 144,000, simulated | Met; missed |
 | The scoreboard's errors, on held-out seeds | No more than bcfcbf23's | | Not measured on the final code | |
 
 ## Pages
@@ -72,7 +72,7 @@ The rows of the mesh are of its one calm turn: see [below](#the-mesh).
 
 ## Fleet
 
-None of these was repeated on the final code. Each link has its commit and runs.
+Only the pause was repeated on the final code. Each link has its commit and runs.
 
 | | Target | bcfcbf23 | Measured | |
 |---|---|---|---|---|
@@ -80,7 +80,7 @@ None of these was repeated on the final code. Each link has its commit and runs.
 | Their CPU; step P50, over TCP's | 0.9; 1.0 | 2.4; 2.2 | 1.5; 1.4 | Missed |
 | [One dead host](../decisions/one-monitor-of-liveness.md#figures): stalled steps | 5 | Without end | 7, 2, 4 | Met in two runs |
 | A dead rack: stalled steps | 100 | 741 to 811 | 118, 111, 96 | Met in one run |
-| [19,200 callers](../decisions/many-quiet-peers.md#a-hot-server): failed; back from a pause | None; TCP's 293 ms | None; 1,032 ms | None; 1,665 ms | Met; missed, and worse |
+| [19,200 callers](../decisions/many-quiet-peers.md#a-hot-server): failed; back from a pause | None; TCP's 293 ms | None; 1,032 ms | None; [757 to 1,507 ms](overload-at-the-release.md#the-final-code) | Met; missed |
 | [The main job in a pod](../decisions/ordinary-pods.md): P99; goodput, over those outside | 1.25; 0.95 | Not measured | 1.0; 0.98 | Met |
 | [Faults on separate machines](faults-on-separate-machines.md): calls that are wrong, late, or fail between healthy hosts | None | Thousands late and failed, near the VMs' limit | None wrong. At half of that limit, none late or failed on VMs of two cores, and some on those of one | Met on two cores |
 
@@ -94,6 +94,40 @@ bcfcbf23 has neither. [The decision](../decisions/tcp-below-the-lanes.md#what-wa
 | The first fallback | Under 1 s | 0.32 s, and 1.14 s at a round trip of 100 ms | Met nearby |
 | A quiet step over TCP, over the lab's TCP | 1.3 | 1.35 (1.23 to 1.52) | Missed |
 | Shards over TCP, over TLS | 0.7 | 1.1 or more, on earlier code | Met |
+
+## The promises
+
+[The last audit](the-audit-of-version-0.2.md) ran three new seeds, on cores that builds and tests shared.
+
+| | Verdict |
+|---|---|
+| Whole | Held |
+| Ends | **Broken**, by up to 0.35 s after a pause of the caller, and once by 0.7 s on busy cores. In Go it held by the audit's rules. Many calls also end late in [a mesh at four times its capacity](overload-at-the-release.md#the-final-code) |
+| Once | Held |
+| Fast | Not shown there. Its three scenes were then run on idle cores, with the new seed 81234. With priorities it held: P99 was 4.0 to 5.0 times the unloaded median. Without them it was **10.1 and 11.3 times**. TCP's short calls, at the same priority, were quicker in all six |
+| Moves | **Broken**, by 178 needless errors and one request of 673 ms |
+| The narrower ones | Of all 191, the whole seed broke 16 and did not judge 28. A cache lost confirmed values (P69), and steps were shed in part (P25) |
+
+## What each search found
+
+| Search | Finds | Wrong results among them |
+|---|---|---|
+| [Three reviews of the cures](three-reviews-of-the-cures.md) | 20 | 9 |
+| [Four of streams, certificates and the new lane](four-reviews-of-streams-certificates-and-the-new-lane.md) | 25 | 7 |
+| Two of pulled pages, idempotent methods and the fallback to TCP | 9 | None |
+| One of the lane, pages and failover, over 2.5 million calls and 807 faults | 3, of which one is mended and one in part | None |
+| One of TCP's new handshake, pushed pages and tracing, over 7.6 million calls and about 760 faults | 3, of which one is mended | None |
+| The last audit | 3 that were not known, and [have no test](faults-that-have-no-test.md) | None, but a cache lost values |
+
+## The house
+
+| | Target | bcfcbf23 | 0.2.0 | |
+|---|---|---|---|---|
+| Lines of the product, by `scripts/count-source` | No more | 83,756 | 106,852 | Missed |
+| Open bugs | 40 | 86 | 81 | Missed |
+| Cycles of imports in the runtime | None | One large one | [None between its four folders](../decisions/the-runtimes-folders.md), but some within them | In part |
+| One launcher and one TCP baseline in the lab | | | Not done | Missed |
+| A stranger finds the way natural | | | [At both ends, but not in the middle](a-stranger-follows-a-call-and-a-page.md) | In part |
 
 ## The first version
 

@@ -4,7 +4,7 @@ Found as: an independent review, journal-57 and record-6
 
 Kind: Restarts, failover and the rest
 
-Users see: If a peer is overloaded and keeps being stopped, as by a CPU quota, a step's calls to it can end *not executed* while the step's other calls run.
+Users see: If a peer is overloaded and keeps being stopped, as by a CPU quota, a step's calls to it can end *not executed* while the step's other calls run. So can a step's calls in an overload of the network, if you take their results as `arrivals`.
 
 ## How it showed
 
