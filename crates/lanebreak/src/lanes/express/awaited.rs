@@ -49,7 +49,7 @@ impl Awaited {
 /// Whether the endpoint has a core to spare for polling this partition.
 pub(super) fn may_poll(partition: &Partition) -> bool {
     let lanes = partition.lanes();
-    !partition.serves()
+    !partition.serves() && !lanebreak_udp::trial::on(1)
         && lanes.settings.cores >= LEAST_CORES
         && lanes.express.callers_in_use() <= MOST_CALLERS
 }
@@ -59,7 +59,7 @@ pub(super) fn poll(partition: &Partition) {
     let (lanes, shared, mut polls) = (partition.lanes(), partition.shared(), Polls::NotBegun);
     let awaited = &shared.awaited;
     while may_poll(partition)
-        && awaited.left() > 0
+        && (awaited.left() > 0 || lanebreak_udp::trial::on(19))
         && shared.has_open_calls()
         && awaited.pollers.go_on(&mut polls, lanes.clock.now(), CORES_OF_ONE_SEAT)
     {

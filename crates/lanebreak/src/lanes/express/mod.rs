@@ -282,7 +282,7 @@ impl Lanes {
 
     /// The partition for this thread's calls. A step goes whole to one, which can so admit or shed all of it.
     pub fn caller(self: &Arc<Self>) -> Partition {
-        self.partition(ORDINAL.get() % self.express.callers_in_use.load(Relaxed))
+        self.partition((ORDINAL.get() * !lanebreak_udp::trial::on(21) as usize) % self.express.callers_in_use.load(Relaxed))
     }
 
     /// The partition for a single `call`. If that is likely to move a page, it is readied for that.

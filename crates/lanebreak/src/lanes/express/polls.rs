@@ -47,7 +47,7 @@ impl Pollers {
     /// For a waiter that still waits. Returns whether it should poll once more.
     pub fn go_on(&self, polls: &mut Polls, now: Time, cores: usize) -> bool {
         *polls = match *polls {
-            Polls::NotBegun if self.take_seat(now, cores) => Polls::Until(now + POLL_FOR),
+            Polls::NotBegun if self.take_seat(now, cores) => Polls::Until(now + POLL_FOR * (1 + 2 * lanebreak_udp::trial::on(17) as u32)),
             Polls::Until(until) if now < until => *polls,
             Polls::Until(_) => {
                 self.credit.store(self.credit.load(Relaxed).saturating_sub(1), Relaxed);
@@ -72,7 +72,7 @@ impl Pollers {
     }
 
     fn take_seat(&self, now: Time, cores: usize) -> bool {
-        let lease = |until| (until <= now.0).then_some((now + POLL_FOR).0);
+        let lease = |until| (until <= now.0).then_some((now + POLL_FOR * (1 + 2 * lanebreak_udp::trial::on(17) as u32)).0);
         let is_trial = || self.waits_without_credit.fetch_add(1, Relaxed).is_multiple_of(TRY_EVERY);
         (self.credit.load(Relaxed) > 0 || is_trial())
             && self

@@ -45,7 +45,7 @@ impl SendThreads {
             .map(|(_, share)| share)
             .filter(|&share| share != own)
             .filter(wake)
-            .take(WOKEN)
+            .take(WOKEN + lanebreak_udp::trial::on(2) as usize - lanebreak_udp::trial::on(3) as usize)
             .for_each(drop);
     }
 
@@ -67,6 +67,7 @@ fn start(share: usize, lanes: &Lanes) -> Closable<SyncSender<Partition>> {
                 partition.send_shared();
                 super::awaited::poll(&partition);
                 is_at_work.store(false, Relaxed);
+ lanebreak_udp::trial::preempt(lanebreak_udp::trial::on(16));
             }
         }
     };

@@ -68,7 +68,7 @@ impl ReadingTask {
             }
             let spins = SpinningTask::start(self.0.lanes());
             if !std::mem::take(&mut is_first)
-                && !spins
+                && !spins && !lanebreak_udp::trial::on(10)
                 && shared.readers.pollers.succeed()
                 && !shared.has_open_calls()
             {

@@ -37,7 +37,7 @@ impl Timer {
                 self.is_lazy.store(now < Time(self.postponed_at.load(Relaxed)) + BACK_TO_BACK, Relaxed);
             } else if at > now
                 && at - set_for > left.min(WORTH_POSTPONING)
-                && (left < IMMINENT || !self.is_lazy.load(Relaxed))
+                && (left < IMMINENT || !self.is_lazy.load(Relaxed) && !lanebreak_udp::trial::on(14))
             {
                 self.postponed_at.store(now.0, Relaxed);
             } else {

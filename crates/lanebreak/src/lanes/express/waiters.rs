@@ -16,13 +16,13 @@ use crate::Polling;
 /// poll, the waiter only stays awake.
 pub(crate) fn poll_socket(partition: &Partition, polls: &mut Polls) -> bool {
     let (pollers, lanes) = (&partition.shared().readers.pollers, partition.lanes());
-    if matches!(polls, Polls::Until(_)) {
+    if matches!(polls, Polls::Until(_)) && !lanebreak_udp::trial::on(6) {
         // Another step's thread, or a server on this host, may be waiting for this very core.
         partition.try_yield();
     }
     let now = lanes.clock.now();
     let has_no_time = partition.is_taken_over(now) || partition.shared().lag.is_far_behind();
-    let goes_on = !has_no_time && pollers.go_on(polls, now, lanes.settings.cores);
+    let goes_on = !(lanebreak_udp::trial::on(0) && *polls == Polls::NotBegun) && !has_no_time && pollers.go_on(polls, now, lanes.settings.cores);
     match lanes.settings.express_polling {
         Polling::Briefly | Polling::Busy if goes_on => read_in_passing(partition),
         Polling::Yielding => std::thread::yield_now(),

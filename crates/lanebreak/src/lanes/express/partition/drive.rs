@@ -184,19 +184,19 @@ impl Partition {
         }
         #[cfg(feature = "tokio")]
         if let Some(runtime) =
-            tokio::runtime::Handle::try_current().ok().filter(crate::lanes::express::cork::has_idle_worker)
+            tokio::runtime::Handle::try_current().ok().filter(crate::lanes::express::cork::has_idle_worker).filter(|_| !lanebreak_udp::trial::on(4))
         {
             let partition = self.clone();
             crate::lanes::express::cork::spawn_elsewhere(&runtime, async move { partition.send_shared() });
         }
         // The kernel often leaves a thread that has just been woken behind this one. While a woken worker waits Tokio wakes no
         // other, and further steps would queue for these sends. Whichever thread gets the core now goes on with them.
-        self.try_yield();
+        if !lanebreak_udp::trial::on(5) { self.try_yield(); }
     }
 
     fn shares_sends(&self, sends: usize) -> bool {
         let shared = self.shared();
-        shares_sends(sends, shared.sender.per_send(), self.lanes.express.polls())
+        (shares_sends(sends, shared.sender.per_send(), self.lanes.express.polls()) || sends > 4 && !self.serves() && lanebreak_udp::trial::on(9))
             && self.lanes.settings.cores > 1
             && !shared.lag.is_behind()
     }

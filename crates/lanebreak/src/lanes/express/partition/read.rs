@@ -49,6 +49,7 @@ impl Partition {
     pub fn attend(&self) -> bool {
         let (shared, mut spent, mut now) = (self.shared(), 0, self.lanes.clock.now());
         let until = now + DRIVE_TIME;
+ lanebreak_udp::trial::worker(self.serves());
         let is_finished = loop {
             let progress = self.read_from(&mut now);
             if let Some(waited) = progress.lag {
@@ -233,7 +234,7 @@ impl Partition {
         let (mut runner, mut yield_at) = (Runner::default(), Time::NEVER);
         while !shared.jobs.is_empty() && count < 2 * READER_BUDGET {
             shared.jobs.watch_backlog();
-            let batch_time = if shared.lag.is_behind() { BATCH_TIME_IF_BEHIND } else { BATCH_TIME };
+            let batch_time = if shared.lag.is_behind() { BATCH_TIME_IF_BEHIND } else { BATCH_TIME * if lanebreak_udp::trial::on(13) { 5 } else { 1 } };
             // A peer's turn ends with the first request of the next batch.
             let (mut now, first) = (clock.now(), count);
             let (outer, until) = (SERVING.replace(shared), now + batch_time);
@@ -246,7 +247,7 @@ impl Partition {
             }
             SERVING.set(outer);
             #[cfg(feature = "tokio")]
-            if !shared.jobs.is_empty() {
+            if !shared.jobs.is_empty() && !lanebreak_udp::trial::on(20) {
                 crate::lanes::express::task::Helper::call(self);
             }
             if shared.has_commands() {

@@ -44,7 +44,7 @@ impl Partition {
             command => command,
         };
         // With no call open, nobody may have read for a while. A server's goodbye must be read before a call is trusted to it.
-        if !shared.has_open_calls() && !shared.has_input() && !self.lanes.express.polls() {
+        if !lanebreak_udp::trial::on(18) && !shared.has_open_calls() && !shared.has_input() && !self.lanes.express.polls() {
             self.read();
         }
         match &command {
@@ -167,7 +167,7 @@ impl Partition {
             && (shared.lag.is_behind() || cork::this_thread_sends_much(clock.instant(now)))
             && (shared.lag.is_far_behind() || !cork::has_idle_worker(&runtime));
         let is_in_burst = is_of_stream && cork::this_thread_has_just_sent(clock.instant(now));
-        let has_company = matches!(command, Command::Call(..) | Command::Step(_))
+        let has_company = !lanebreak_udp::trial::on(15) && matches!(command, Command::Call(..) | Command::Step(_))
             && now < Time(shared.woke_several_at.load(SeqCst)) + cork::GATHER_FOR;
         if !(is_loaded || has_company || is_in_burst) || tokio::task::try_id().is_none() {
             return Some(command);
