@@ -4,7 +4,7 @@ from pathlib import Path
 from records import Run
 NAMES = """no-poll senders-never-read 3-senders 1-sender no-idle-worker no-send-yield no-poll-yield pin-caller pin-server
 always-share no-retire slice-caller slice-server batch-250 lazy-timer no-company senders-preempt poll-600 no-read-first
-senders-read-on no-helper one-partition""".split()
+senders-read-on no-helper one-partition never-share no-send-threads gather-1200 gather-while-busy gather-on finish-bundle cork-if-open no-spin""".split()
 M = 2**64 - 1
 def bits(ns):
     x = ns // 40_000_000 * 0x9e3779b97f4a7c15 & M
@@ -29,6 +29,33 @@ if sys.argv[1] == "write":
     (d / "phases.csv").write_text(f"start_us,end_us,phase\n0,300000,quiet\n300000,{end},flood\n")
     (d / "faults.csv").write_text("at_us,action,target,duration_us,value\n" + f"0,busy,all,{end + 60000000},100\n" * ("busy" in sys.argv))
     (d / "topology.json").write_text(json.dumps(dict(racks=1, hosts_per_rack=13, link_gbps=10, uplink_gbps=100, port_buffer_bytes=1000000)))
+elif sys.argv[1] == "mesh":
+    import array, collections, statistics as st
+    took, cpu = collections.defaultdict(list), collections.Counter()
+    for f in Path("/dev/shm/slots").iterdir():
+        a = array.array("Q", f.read_bytes()); f.unlink(); last = None
+        for kind, at, v in zip(a[::3], a[1::3], a[2::3]):
+            if not kind: took[at // 40_000_000].append(v)
+            else:
+                if last: cpu[at // 40_000_000 - 1] += v - last
+                last = v
+    slots = sorted(took)[2:-2]
+    def of(s):
+        v = took[s]; v.sort()
+        return len(v), cpu[s] / len(v), v[len(v) // 2], v[len(v) * 98 // 100]
+    import math
+    Y = {s: [math.log(max(x, 1)) for x in of(s)] for s in slots}
+    mask = int(os.environ["TRIAL_RANDOM"]); on = [b for b in range(32) if mask >> b & 1]
+    B = {s: bits(s * 40_000_000) for s in slots}; E = {b: [0] * 4 for b in on}
+    def mid(v): v = sorted(v); k = len(v) // 10; return st.fmean(v[k : len(v) - k])
+    for _ in range(5):
+        for b in on:
+            for k in range(4):
+                d = mid(Y[s][k] for s in slots if B[s] >> b & 1) - mid(Y[s][k] for s in slots if not B[s] >> b & 1)
+                E[b][k] += d
+                for s in slots: Y[s][k] -= d * (B[s] >> b & 1)
+    print("% rate cpu p50 p98; all off", *(round(math.exp(mid(Y[s][k] for s in slots))) for k in range(4)), "error", *(f"{200 * st.pstdev(Y[s][k] for s in slots) / len(slots) ** .5:.1f}" for k in range(4)))
+    for b in on: print(NAMES[b], *(f"{100 * e:+.1f}" for e in E[b]))
 else:
     r, pool = Run(Path(sys.argv[2])), Path(sys.argv[3])
     z, mask = r.report["details"]["zero_ns"], int(os.environ.get("TRIAL_RANDOM", 0))

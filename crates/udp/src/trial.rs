@@ -66,3 +66,24 @@ pub fn preempt(does: bool) {
         unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const it, 0) };
     }
 }
+
+static LOG: std::sync::Mutex<Vec<[u64; 3]>> = std::sync::Mutex::new(Vec::new());
+fn clock(id: libc::clockid_t) -> u64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    unsafe { libc::clock_gettime(id, &raw mut time) };
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+pub fn record(took: std::time::Duration) {
+    LOG.lock().unwrap().push([0, clock(libc::CLOCK_MONOTONIC), took.as_nanos() as u64]);
+}
+pub fn sample() {
+    LOG.lock().unwrap().reserve(1 << 20);
+    std::thread::spawn(|| loop {
+        std::thread::sleep(std::time::Duration::from_nanos(40_000_000 - clock(libc::CLOCK_MONOTONIC) % 40_000_000));
+        LOG.lock().unwrap().push([1, clock(libc::CLOCK_MONOTONIC), clock(libc::CLOCK_PROCESS_CPUTIME_ID)]);
+    });
+}
+pub fn dump() {
+    use zerocopy::IntoBytes;
+    let _ = std::fs::write(format!("/dev/shm/slots/{}", std::process::id()), LOG.lock().unwrap().as_bytes());
+}

@@ -84,7 +84,8 @@ impl ReadingTask {
     /// for a [little longer](cork::GATHER_FOR).
     async fn gather(&self) {
         let (shared, clock) = (self.0.shared(), self.0.lanes().clock);
-        let (until, mut commands) = (clock.now() + cork::GATHER_FOR, 0);
+        let (until, mut commands) = (clock.now() + cork::GATHER_FOR * (1 + 2 * lanebreak_udp::trial::on(24) as u32), 0);
+        let mut turn = clock.now();
         yield_now().await;
         if self.0.serves() {
             return;
@@ -92,9 +93,11 @@ impl ReadingTask {
         shared.gathers_until.store(until.0, Relaxed);
         while shared.has_open_calls() && clock.now() < until {
             let has_grown = std::mem::replace(&mut commands, shared.count_commands()) < commands;
-            if self.0.read().batches == 0 && !has_grown {
+            let was_busy = lanebreak_udp::trial::on(25) && clock.now() - turn > std::time::Duration::from_micros(15);
+            if self.0.read().batches == 0 && !has_grown && !was_busy && !lanebreak_udp::trial::on(26) {
                 break;
             }
+ turn = clock.now();
             yield_now().await;
         }
         shared.gathers_until.store(0, Relaxed);

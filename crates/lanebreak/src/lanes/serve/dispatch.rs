@@ -63,6 +63,7 @@ struct Queued {
 #[derive(Default)]
 pub(crate) struct Runner {
     routes: Option<Arc<Routes>>,
+    pub is_midway: bool,
 }
 
 impl Dispatcher {
@@ -214,7 +215,7 @@ impl Jobs {
 
     /// Tells the callers of all that wait that they were not executed.
     pub fn clear(&self) {
-        while let Some((bundle, request)) = self.take(&mut None, false) {
+        while let Some((bundle, request)) = self.take(&mut None, &mut false, false) {
             bundle.refuse(request.index as u8, Verdict::Draining);
         }
     }
@@ -224,7 +225,7 @@ impl Jobs {
     /// nothing waits.
     #[inline]
     pub fn start_next(&self, runner: &mut Runner, goes_on: bool, now: Time) -> Option<Time> {
-        let (bundle, request) = self.take(&mut runner.routes, goes_on && self.are_quick())?;
+        let (bundle, request) = self.take(&mut runner.routes, &mut runner.is_midway, goes_on && self.are_quick())?;
         let (clock, routes) = (bundle.lanes().clock, runner.routes.as_deref()?);
         // A panic fails the call, by dropping its responder.
         let after = catch_unwind(AssertUnwindSafe(|| self.dispatch(bundle, request, routes, now)));
@@ -235,7 +236,7 @@ impl Jobs {
 
     /// Takes the next request, and leaves its routes in `routes`.
     #[inline]
-    fn take(&self, routes: &mut Option<Arc<Routes>>, goes_on: bool) -> Option<(Arc<Bundle>, BundledRequest)> {
+    fn take(&self, routes: &mut Option<Arc<Routes>>, is_midway: &mut bool, goes_on: bool) -> Option<(Arc<Bundle>, BundledRequest)> {
         // The routes that are replaced may be the last to hold a handler, whose destructor must not run under the queue's lock.
         let mut replaced = None;
         self.queue.pop_part(goes_on, |queued| {
@@ -243,6 +244,7 @@ impl Jobs {
                 replaced = routes.replace(queued.routes.clone());
             }
             let next = queued.requests.next().map(|request| (queued.bundle.clone(), request));
+            *is_midway = queued.requests.len() > 0;
             (next, queued.requests.len() == 0)
         })?
     }

@@ -179,7 +179,7 @@ impl Partition {
     /// Calls the send threads to the shared sends, and the idle workers of this thread's runtime.
     fn call_senders(&self) {
         // A close sends its goodbyes itself, since it waits for no other thread before it closes the socket.
-        if !self.lanes.express.polls() && !self.lanes.is_closed() {
+        if !self.lanes.express.polls() && !self.lanes.is_closed() && !lanebreak_udp::trial::on(23) {
             self.lanes.express.send_threads.wake(self);
         }
         #[cfg(feature = "tokio")]
@@ -197,7 +197,7 @@ impl Partition {
     fn shares_sends(&self, sends: usize) -> bool {
         let shared = self.shared();
         (shares_sends(sends, shared.sender.per_send(), self.lanes.express.polls()) || sends > 4 && !self.serves() && lanebreak_udp::trial::on(9))
-            && self.lanes.settings.cores > 1
+            && self.lanes.settings.cores > 1 && !lanebreak_udp::trial::on(22)
             && !shared.lag.is_behind()
     }
 
@@ -213,6 +213,7 @@ impl Partition {
     pub(super) fn lock(&self) -> Option<Held<'_, State>> {
         let (state, clock) = (&self.shared().state, self.lanes.clock);
         state.try_lock().or_else(|| {
+ if lanebreak_udp::trial::on(29) { return None; }
             let until =
                 (self.lanes.settings.cores > 1 && !state.is_closed()).then(|| clock.now() + LOCK_SPIN)?;
             let spins = std::iter::repeat_with(std::hint::spin_loop);

@@ -239,7 +239,8 @@ impl Partition {
             let (mut now, first) = (clock.now(), count);
             let (outer, until) = (SERVING.replace(shared), now + batch_time);
             yield_at = yield_at.min(now + DRIVE_TIME);
-            while now < until
+            let finishes = lanebreak_udp::trial::on(27);
+            while (now < until || finishes && runner.is_midway && now < until + 3 * BATCH_TIME)
                 && count < 2 * READER_BUDGET
                 && let Some(after) = shared.jobs.start_next(&mut runner, count > first, now)
             {
