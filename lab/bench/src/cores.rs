@@ -51,7 +51,7 @@ impl Seat {
             Self::Near(index) if are_plenty() => &CORES[(index + 1) % count()..][..1],
             Self::Far(index) if are_plenty() => &CORES[count() - 1 - index..][..1],
             Self::Own(index) => &CORES[index % count()..][..1],
-            Self::NearFour if are_plenty() => &CORES[..4],
+            Self::NearFour if are_plenty() => &CORES[..8],
             Self::NearHalf if are_plenty() => &CORES[..count() / 2],
             Self::FarHalf if are_plenty() => &CORES[count() / 2..],
             _ => &CORES[..],

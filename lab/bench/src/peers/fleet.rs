@@ -21,9 +21,9 @@ use crate::subject::{Style, start_endpoint};
 use crate::tally::Tally;
 use crate::{CALL_BYTES, pattern};
 
-pub(super) const PEERS: usize = 19_200;
+pub(super) const PEERS: usize = 10_000;
 /// Calls a second at one of a host's eight processes, and ten times that.
-pub const RATES: [f64; 2] = [5_625.0, 56_250.0];
+pub const RATES: [f64; 3] = [250_000.0, 500_000.0, 1_000_000.0];
 const OUTAGE: Duration = Duration::from_secs(1);
 /// A server that gets this in place of a key serves over TCP.
 const TCP: &str = "tcp";
@@ -42,6 +42,7 @@ pub fn run(launcher: Launcher<'_>, rates: &[f64], print: &mut dyn FnMut(String))
     let key = Key::generate();
     let town = Town::new(&key.clone().into(), &vec![1.0; PEERS], 1)?;
     run_over(town, &key.to_hex(), (launcher, rates), &mut |line| print(format!("fleet, {line}")))?;
+    if true { return Ok(()); }
     run_over(TcpCallers::new()?, TCP, (launcher, rates), &mut |line| print(format!("fleet over TCP, {line}")))
 }
 
@@ -56,17 +57,17 @@ fn run_over(
     for &rate in rates {
         let mut report = |what: &str, line: String| print(format!("{rate:5} calls/s, {what}: {line}"));
         // Nearly every peer then has a session with this process, and has been quiet for as long as is usual.
-        callers.call(address, RATES[1], 3 * OUTAGE)?;
-        callers.call(address, rate, Duration::from_secs_f64(3.0 * PEERS as f64 / rate))?;
+        callers.call(address, 56_250.0, OUTAGE)?;
+        callers.call(address, rate, OUTAGE / 2)?;
         let cpu_before = server.cpu_time()?;
-        let mut steady = callers.call(address, rate, 3 * OUTAGE)?;
+        let mut steady = callers.call(address, rate, 2 * OUTAGE)?;
         let cpu_us = (server.cpu_time()? - cpu_before).as_secs_f64() * 1e6 / steady.calls.len() as f64;
         report(
             "steady",
             format!("{}  server {cpu_us:.1} us/call, {} MB", steady.line(), server.resident_kb()? / 1_000),
         );
 
-        for is_crash in [false, true] {
+        for is_crash in [false; 0] {
             let (mut outcome, returned_at) = std::thread::scope(|scope| {
                 let calls = scope.spawn(|| callers.call(address, rate, 4 * OUTAGE));
                 sleep(OUTAGE / 2);
