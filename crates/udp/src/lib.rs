@@ -42,7 +42,7 @@ pub use pages::{HUGE_PAGE_BYTES, prefer_huge_pages};
 pub use process::Process;
 pub use receive::{Batch, Inbox, read_stamped, stamp_segments};
 pub use routes::{NextHop, next_hop, route_mtu, unresolved_neighbours};
-pub use scheduling::{never_preempt, restore_time_slice, shorten_time_slice, tighten_timers};
+pub use scheduling::{current_core, never_preempt, restore_time_slice, shorten_time_slice, tighten_timers};
 pub use send::{Envelope, MAX_BATCH_BYTES};
 pub use send_errors::SendError;
 pub use socket::{Inert, Options, Socket, receive_buffer_limit};

@@ -7,6 +7,12 @@ use crate::sys::check;
 /// The shortest time slice that Linux accepts.
 const SHORT_SLICE: Duration = Duration::from_micros(100);
 
+/// The core that this thread is running on, or 0 if the kernel does not say. rustix's call of this name crashes under Valgrind.
+pub fn current_core() -> usize {
+    // SAFETY: it takes no argument.
+    unsafe { libc::sched_getcpu() }.try_into().unwrap_or(0)
+}
+
 /// Makes this thread's timeouts end on time. By default Linux lets them run 50 us over.
 pub fn tighten_timers() {
     const SLACK_NS: libc::c_ulong = 1;

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
-use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use super::{Lanes, Partition};
 use crate::Role;
@@ -31,7 +31,7 @@ pub(super) struct SendThreads {
 impl SendThreads {
     /// Has threads on other cores than this one help with the partition's shared sends. The caller must not rely on them.
     pub fn wake(&self, partition: &Partition) {
-        let own = sched_getcpu() % SHARES;
+        let own = lanebreak_udp::current_core() % SHARES;
         let wake = |&share: &usize| {
             let queue = self.queues[share].get_or_init(|| start(share, partition.lanes()));
             queue.get().is_some_and(|queue| queue.try_send(partition.clone()).is_ok())
