@@ -21,6 +21,7 @@ impl Lanes {
     }
 
     /// Whether our sockets speak `peer`'s IP version, and its port can be the first of a pair.
+    #[inline]
     pub fn can_reach(&self, peer: SocketAddr) -> bool {
         let dual_stack = self.address.is_ipv6() && self.address.ip().is_unspecified();
         (dual_stack || peer.is_ipv4() == self.address.is_ipv4()) && (1..u16::MAX).contains(&peer.port())
@@ -28,7 +29,11 @@ impl Lanes {
 }
 
 /// The address by which to call `peer`.
+#[inline]
 pub(crate) fn dialled(mut peer: SocketAddr) -> SocketAddr {
+    if matches!(peer, SocketAddr::V4(peer) if !peer.ip().is_unspecified()) {
+        return peer;
+    }
     // The kernel takes a wildcard for this host. A hello has to name the address at which it arrives.
     peer.set_ip(match peer.ip().to_canonical() {
         IpAddr::V4(Ipv4Addr::UNSPECIFIED) => Ipv4Addr::LOCALHOST.into(),
