@@ -56,6 +56,7 @@ impl Ancillary {
         messages
     }
 
+    #[inline(always)]
     fn push(&mut self, level: c_int, kind: c_int, fields: &[&[u8]]) {
         let length = HEADER_BYTES + fields.iter().map(|field| field.len()).sum::<usize>();
         let header: [&[u8]; 3] = [&length.to_ne_bytes(), &level.to_ne_bytes(), &kind.to_ne_bytes()];

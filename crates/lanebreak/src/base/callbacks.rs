@@ -62,7 +62,7 @@ impl Deferral {
 impl Drop for Deferral {
     fn drop(&mut self) {
         DEFERRALS.set(DEFERRALS.get() - 1);
-        if !are_deferred() {
+        if !are_deferred() && DEFERRED.try_with(|deferred| !deferred.borrow().is_empty()) == Ok(true) {
             DEFERRED.try_with(RefCell::take).unwrap_or_default().into_iter().for_each(contain);
         }
     }

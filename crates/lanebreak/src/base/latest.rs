@@ -22,12 +22,17 @@ struct Link<T> {
 
 impl<T: Clone + Default> Latest<T> {
     pub fn set(&self, value: T) {
+        self.write(|copy| *copy = value);
+    }
+
+    /// The same, in place: `overwrite` is given some earlier value.
+    pub fn write(&self, overwrite: impl FnOnce(&mut T)) {
         let (newest, mut link) = (self.newest.load(SeqCst), &self.first);
         for nth in 0.. {
             if nth != newest
                 && let Some(mut copy) = if_free(link.copy.try_write())
             {
-                *copy = value;
+                overwrite(&mut copy);
                 drop(copy);
                 return self.newest.store(nth, SeqCst);
             }

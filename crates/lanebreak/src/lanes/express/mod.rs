@@ -247,9 +247,9 @@ impl ExpressLane {
     /// Sets a background thread's alarm for the first check that its partitions need.
     fn set_alarm(&self, thread: usize, clock: Clock, now: Time) {
         let Some(poller) = self.threads.poller(thread) else { return };
-        let own =
-            self.partitions.iter().enumerate().filter(|&(index, _)| self.threads.owner(index) == thread);
-        let first = || own.clone().map(|(_, it)| it.lease.get().check_at()).min().unwrap_or(Time::NEVER);
+        let check_at = |index: usize| self.partitions[index].lease.get().check_at();
+        let of_rank = |rank: usize| check_at(rank).min(check_at(rank + self.each));
+        let first = || self.threads.ranks_of(thread).map(of_rank).min().unwrap_or(Time::NEVER);
         poller.timer.follow(now, first, |at| poller.alarm.set(at - clock.now()));
     }
 }

@@ -159,10 +159,11 @@ impl Port {
     /// Reads once. `now` is a time just before.
     pub(super) fn read<'a>(&'a self, clock: Clock, inbox: &'a mut Inbox, now: Time) -> Arrivals<'a> {
         let since = Time(self.emptied_at.load(Relaxed));
-        let wall_was_ahead = self.wall_ahead.each_ref().map(|ns| Duration::from_nanos(ns.load(Relaxed)));
+        let bound = |nth: usize| Duration::from_nanos(self.wall_ahead[nth].load(Relaxed));
+        let wall_was_ahead = [bound(0), bound(1)];
         // With a reading of ours on either side, a pause between two readings cannot pass for a step.
         let wall_clock = SystemTime::now();
-        let ahead = [clock.now(), now].map(|ours| wall_ahead(wall_clock, ours));
+        let ahead = [wall_ahead(wall_clock, clock.now()), wall_ahead(wall_clock, now)];
         let has_connections = self.inlet.has_any();
         let asks =
             (has_connections || self.source_ports.is_some()) && !self.are_others_empty.swap(false, Relaxed);

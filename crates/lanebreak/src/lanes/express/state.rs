@@ -14,7 +14,7 @@ use lanebreak_proto::{
     Response, Sends, Sink, Time, ToBulk, ToExpress,
 };
 
-use lanebreak_proto::Paging;
+use lanebreak_proto::{Paging, take_each};
 
 use super::Check;
 use super::Partition;
@@ -165,13 +165,20 @@ impl State {
         let mut events =
             Events { now, partition, dispatcher, ended, cancelled, has_accepted, failed_legs, held };
         let more = express.finish_pass(now, read, &mut events, sends);
-        for (call, failure) in events.failed_legs {
+        take_each(&mut events.failed_legs, |(call, failure)| {
             express.hedged_token(call).into_iter().for_each(|ending| ending.slot().foresee(&failure));
-        }
-        checks.extend(events.held.into_iter().filter_map(|held| {
-            let (ending, is_backup) = express.held_token(held.call)?;
-            Some(Check { partition: partition.clone(), slot: ending.slot().clone(), is_backup, held })
-        }));
+        });
+        take_each(&mut events.held, |held| {
+            if let Some((ending, is_backup)) = express.held_token(held.call) {
+                checks.push(Check {
+                    partition: partition.clone(),
+                    slot: ending.slot().clone(),
+                    is_backup,
+                    held,
+                });
+            }
+        });
+        drop(events);
         // A call that is always cancelled before it can fail, as the last of a quorum is, must still move its name on.
         for (ending, result) in &*ended {
             if matches!(result, Err(Failure::NotExecuted(Refusal::Cancelled)))
@@ -182,7 +189,7 @@ impl State {
         }
         let unfinished =
             express.unfinished_requests() + drain.awaited(now, &partition.lanes().one_way_handlers);
-        ended.extend(drain.check(now, unfinished).map(|waiter| (waiter, Ok(Bytes::new()))));
+        drain.check(now, unfinished).for_each(|waiter| ended.push((waiter, Ok(Bytes::new()))));
         more
     }
 
@@ -220,14 +227,11 @@ impl State {
         self.express.lingers_until()
     }
 
-    pub fn stats(&self) -> Stats {
-        Stats {
-            counters: self.express.counters(),
-            sessions: self.express.sessions(),
-            unfinished_calls: self.express.unfinished_calls(),
-            held_bytes: self.express.held_bytes(),
-            ..Stats::default()
-        }
+    pub fn write_stats(&self, stats: &mut Stats) {
+        self.express.write_counters(&mut stats.counters);
+        stats.sessions = self.express.sessions();
+        stats.unfinished_calls = self.express.unfinished_calls();
+        stats.held_bytes = self.express.held_bytes();
     }
 }
 

@@ -57,6 +57,12 @@ impl Threads {
         driver::thread_of(partition, self.pollers.len(), self.running().max(1))
     }
 
+    /// The ranks of the partitions that this thread is the [owner](Self::owner) of. A rank has one partition of each kind.
+    pub(super) fn ranks_of(&self, number: usize) -> impl Iterator<Item = usize> {
+        let running = self.running().max(1);
+        (number..if number < running { self.pollers.len() } else { 0 }).step_by(running)
+    }
+
     pub(super) fn poller(&self, number: usize) -> Option<Arc<Poller>> {
         self.pollers[number].get()?.get()
     }

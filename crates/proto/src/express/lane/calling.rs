@@ -8,7 +8,7 @@ use super::Express;
 use super::hedges::{Owner, second_leg};
 use crate::crypto::RoleId;
 use crate::express::caller::Call;
-use crate::express::{CallHandle, Event, NewCall, Read, Sink};
+use crate::express::{CallHandle, Event, NewCall, Read, Sink, take_each};
 use crate::failure::Refusal;
 use crate::units::{Method, Time};
 
@@ -206,7 +206,7 @@ impl<T> Express<T> {
             for held in caller.take_held() {
                 sink.event(Event::Held(held));
             }
-            for (owner, result, timing) in ended.drain(..) {
+            take_each(ended, |(owner, result, timing)| {
                 let event = match owner {
                     Owner::Application(token) => Some(Event::Ended(token, result, timing)),
                     Owner::Leg(pair, leg) => {
@@ -217,7 +217,7 @@ impl<T> Express<T> {
                 if let Some(event) = event {
                     sink.event(event);
                 }
-            }
+            });
         }
     }
 }

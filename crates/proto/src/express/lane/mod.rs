@@ -309,15 +309,21 @@ impl<T> Express<T> {
 
     /// Totals so far.
     pub fn counters(&self) -> Counters {
+        let mut sum = Counters::default();
+        self.write_counters(&mut sum);
+        sum
+    }
+
+    /// The same, for a driver that publishes them after each pass.
+    pub fn write_counters(&self, sum: &mut Counters) {
         if !self.does(Half::Calling) {
-            return self.server.counters().clone();
+            return sum.clone_from(self.server.counters());
         }
-        let mut sum = self.caller.counters().clone();
+        sum.clone_from(self.caller.counters());
         if self.does(Half::Serving) {
-            sum += self.server.counters();
+            *sum += self.server.counters();
         }
         sum.hedges_sent = self.hedges.sent;
-        sum
     }
 
     /// How many channels are open, as caller and as server.

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::{Express, Reply};
 use crate::express::server::{Announced, BundleId};
-use crate::express::{Answer, Event, Read, RequestId, Response, Sink};
+use crate::express::{Answer, Event, Read, RequestId, Response, Sink, take_each};
 use crate::units::{Method, Time};
 
 impl<T> Express<T> {
@@ -84,16 +84,16 @@ impl<T> Express<T> {
         self.give_answers();
         self.server.settle(self.now, read, &mut self.work);
         let mut known = |id, answer| self.answers.push((id, Duration::ZERO, reply(answer)));
-        for Announced { id, peer, key, method, head, bytes } in self.work.announced.drain(..) {
+        take_each(&mut self.work.announced, |Announced { id, peer, key, method, head, bytes }| {
             let answer = sink.event(Event::Announced { id: id.request(0), peer, key, method, head, bytes });
             answer.into_iter().for_each(|(id, answer)| known(id, answer));
-        }
-        self.work.accepted.drain(..).for_each(|accepted| sink.accept(accepted, &mut known));
-        for (bundle, calls) in self.work.stopped.drain(..) {
+        });
+        take_each(&mut self.work.accepted, |accepted| sink.accept(accepted, &mut known));
+        take_each(&mut self.work.stopped, |(bundle, calls)| {
             let answers =
                 calls.indexes().filter_map(|index| sink.event(Event::Cancelled(bundle.request(index))));
             answers.for_each(|(id, answer)| known(id, answer));
-        }
+        });
         self.give_answers();
     }
 

@@ -57,7 +57,7 @@ impl Partition {
         shared.responses.take(&mut responses);
         held.state().respond(clock.now(), &mut responses);
         // The totals of a closed partition stay.
-        shared.stats.set(held.state().stats());
+        shared.stats.write(|stats| held.state().write_stats(stats));
         shared.due.store(Time::NEVER.0, SeqCst);
         let mut state = shared.state.close(held);
         drop(deferral);

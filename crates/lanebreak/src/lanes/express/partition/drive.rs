@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use lanebreak_proto::driver::shares_sends;
 use lanebreak_proto::reading::Input;
-use lanebreak_proto::{Read, Time};
+use lanebreak_proto::{Read, Time, take_each};
 
 use super::{DRIVE_TIME, HAS_SENT_PAGES, Partition, SERVING, Shared};
 use crate::base::callbacks::{self, Deferral};
@@ -136,7 +136,7 @@ impl Partition {
         }
         shared.room.set(state.room_for_calls(now, shared.room.has_refused()));
         shared.due.store(if more { now } else { Time::NEVER }.min(state.next_timer()).0, SeqCst);
-        shared.stats.set(state.stats());
+        shared.stats.write(|stats| state.write_stats(stats));
         std::mem::forget(unwinding);
         let asked = held.release();
         drop(deferral);
@@ -154,11 +154,13 @@ impl Partition {
 
     /// Does what a pass has left to be done without the lock.
     pub(super) fn deliver(&self, output: &mut Output) {
-        self.shared().latencies.count_calls(self.lanes.clock, &output.ended);
-        if Ending::end_all(&mut output.ended) > 1 {
-            self.shared().woke_several_at.store(self.lanes.clock.now().0, Relaxed);
+        if !output.ended.is_empty() {
+            self.shared().latencies.count_calls(self.lanes.clock, &output.ended);
+            if Ending::end_all(&mut output.ended) > 1 {
+                self.shared().woke_several_at.store(self.lanes.clock.now().0, Relaxed);
+            }
         }
-        output.cancelled.drain(..).for_each(|(bundle, index)| bundle.cancel(index));
+        take_each(&mut output.cancelled, |(bundle, index)| bundle.cancel(index));
         output.has_sent_pages = output.sends.has_pages();
         let sends = output.sends.drain();
         if !output.has_sent_pages && self.shares_sends(sends.len()) {
@@ -170,7 +172,7 @@ impl Partition {
             self.shared().sender.send(&self.lanes, &self.shared().port, sends);
         }
         callbacks::clear(&mut output.responses);
-        output.checks.drain(..).for_each(crate::lanes::express::Check::ask);
+        take_each(&mut output.checks, crate::lanes::express::Check::ask);
         if std::mem::take(&mut output.other_paths_seem_closed) {
             warn_of_closed_paths(self.lanes.address);
         }

@@ -1,4 +1,4 @@
-//! Keeps a queue that is often empty in the processor's cache.
+//! Keeps queues that are often empty from costing cache misses.
 
 use std::collections::VecDeque;
 
@@ -11,4 +11,13 @@ pub fn pop_and_rewind<T>(queue: &mut VecDeque<T>) -> Option<T> {
         queue.clear();
     }
     item
+}
+
+/// Takes all items, in order. A pass has a dozen lists that are nearly always empty, and draining even an empty one runs code
+/// that a thread which has just woken must first fetch.
+#[inline(always)]
+pub fn take_each<T>(list: &mut Vec<T>, take: impl FnMut(T)) {
+    if !list.is_empty() {
+        list.drain(..).for_each(take);
+    }
 }
