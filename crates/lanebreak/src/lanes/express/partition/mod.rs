@@ -207,6 +207,12 @@ impl Partition {
         self.shared().pages.are_full()
     }
 
+    /// Whether its runtime's task is [gathering](super::cork) calls. A waiter that polled would send them early, and has no time to spare.
+    #[cfg(feature = "tokio")]
+    pub fn is_corked(&self) -> bool {
+        self.shared().readers.task.is_corked.load(Relaxed)
+    }
+
     pub(super) fn shared(&self) -> &Shared {
         &self.lanes.express.partitions[self.index]
     }
