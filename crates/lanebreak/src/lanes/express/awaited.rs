@@ -14,6 +14,9 @@ use super::polls::{Pollers, Polls};
 
 /// An answer that takes longer is not worth polling for.
 const FORGET_AFTER: Duration = Duration::from_micros(1_500);
+/// A partition counts as one of wide steps for so long after it has shared sends.
+#[cfg(any(test, feature = "tokio"))]
+const WIDE_FOR: Duration = Duration::from_millis(20);
 /// With fewer, a thread that polls takes the core that the answers' tasks need.
 const LEAST_CORES: usize = 4;
 /// A load that needs more calling partitions keeps its own threads reading. At a hot host polling doubled the P99.
@@ -39,6 +42,13 @@ impl Awaited {
     pub fn on_read(&self, batches: usize) {
         let fewer = |left: usize| (left > 0 && batches > 0).then(|| left.saturating_sub(batches));
         let _ = self.batches.fetch_update(Relaxed, Relaxed, fewer);
+    }
+
+    /// Whether it has lately had a step that was wide enough to share its sends.
+    #[cfg(any(test, feature = "tokio"))]
+    pub fn has_wide_steps(&self, now: Time) -> bool {
+        let sent_at = self.sent_at.load(Relaxed);
+        sent_at > 0 && now < Time(sent_at) + WIDE_FOR
     }
 
     fn left(&self) -> usize {

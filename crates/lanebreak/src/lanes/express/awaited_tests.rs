@@ -19,3 +19,13 @@ fn answers_that_never_came_are_forgotten() {
     awaited.on_sends(start + 2 * FORGET_AFTER, 5);
     assert_eq!(awaited.left(), 5);
 }
+
+#[test]
+fn steps_count_as_wide_only_soon_after_shared_sends() {
+    let (awaited, start) = (Awaited::default(), Time(0) + WIDE_FOR / 2);
+    assert!(!awaited.has_wide_steps(start));
+    awaited.on_sends(start, 10);
+    awaited.on_read(10);
+    assert!(awaited.has_wide_steps(start + WIDE_FOR / 2));
+    assert!(!awaited.has_wide_steps(start + WIDE_FOR));
+}

@@ -71,6 +71,7 @@ impl ReadingTask {
                 && !spins
                 && shared.readers.pollers.succeed()
                 && !shared.has_open_calls()
+                && !shared.awaited.has_wide_steps(self.0.lanes().clock.now())
             {
                 return self.retire(|partition| partition.shared().has_open_calls());
             }
@@ -111,7 +112,7 @@ impl ReadingTask {
     }
 
     /// Makes way for waiters that read for themselves, or each of their replies would wake a second worker for nothing. The next waiter that
-    /// has to sleep starts another task.
+    /// has to sleep starts another task. Among wide steps the task stays, since their waiters' own workers are often still sending.
     fn retire(self, is_needed: impl FnOnce(&Partition) -> bool) {
         let partition = self.0.clone();
         drop(self);
