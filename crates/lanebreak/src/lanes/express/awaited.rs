@@ -19,8 +19,6 @@ const FORGET_AFTER: Duration = Duration::from_micros(1_500);
 const WIDE_FOR: Duration = Duration::from_millis(20);
 /// With fewer, a thread that polls takes the core that the answers' tasks need.
 const LEAST_CORES: usize = 4;
-/// A load that needs more calling partitions keeps its own threads reading. At a hot host polling doubled the P99.
-const MOST_CALLERS: usize = 3;
 const CORES_OF_ONE_SEAT: usize = 2;
 
 #[derive(Default)]
@@ -56,12 +54,11 @@ impl Awaited {
     }
 }
 
-/// Whether the endpoint has a core to spare for polling this partition.
+/// Whether the endpoint has a core to spare for polling this partition. A hot host keeps its own threads reading, and polling doubled
+/// its P99.
 pub(super) fn may_poll(partition: &Partition) -> bool {
     let lanes = partition.lanes();
-    !partition.serves()
-        && lanes.settings.cores >= LEAST_CORES
-        && lanes.express.callers_in_use() <= MOST_CALLERS
+    !partition.serves() && lanes.settings.cores >= LEAST_CORES && !lanes.express.is_hot()
 }
 
 /// Reads the partition's socket for as long as answers are awaited and keep coming.

@@ -6,6 +6,7 @@
 //! idle worker corks only if it is far behind, and a corked command never waits for a timer.
 //!
 //! Tasks that one pass has woken together also cork, whatever the load, since each of the others is about to make a step too.
+//! So does a hot host's step while other calls are open: the reading task is about to make a pass for their answers anyway.
 //!
 //! Streams have no steps, and each has tasks of its own. So their calls and answers are also corked just after any send.
 

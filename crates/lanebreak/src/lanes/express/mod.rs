@@ -83,6 +83,9 @@ use crate::lanes::slot::Ending;
 use crate::lanes::slow_steps::SlowSteps;
 use crate::{BindError, Polling, Stats};
 
+/// An endpoint whose load needs so many calling partitions is *hot*. The main job needs two, and `lanebreak mesh hot` five or more.
+const HOT_CALLERS: usize = 4;
+
 static CALLING_THREADS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
@@ -242,6 +245,10 @@ impl ExpressLane {
 
     fn callers_in_use(&self) -> usize {
         self.callers_in_use.load(Relaxed)
+    }
+
+    fn is_hot(&self) -> bool {
+        self.callers_in_use() >= HOT_CALLERS
     }
 
     /// Sets a background thread's alarm for the first check that its partitions need.

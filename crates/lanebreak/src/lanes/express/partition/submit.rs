@@ -169,7 +169,9 @@ impl Partition {
         let is_in_burst = is_of_stream && cork::this_thread_has_just_sent(clock.instant(now));
         let has_company = matches!(command, Command::Call(..) | Command::Step(_))
             && now < Time(shared.woke_several_at.load(SeqCst)) + cork::GATHER_FOR;
-        if !(is_loaded || has_company || is_in_burst) || tokio::task::try_id().is_none() {
+        let is_in_rush =
+            matches!(command, Command::Step(_)) && self.lanes.express.is_hot() && shared.has_open_calls();
+        if !(is_loaded || has_company || is_in_burst || is_in_rush) || tokio::task::try_id().is_none() {
             return Some(command);
         }
         shared.state.push(command);
