@@ -25,6 +25,7 @@ mod send;
 mod send_errors;
 mod socket;
 mod sys;
+pub mod trial;
 mod unshared;
 mod wait;
 

@@ -180,7 +180,7 @@ impl<T> Call<T> {
         let goes_on = reads
             && !express::is_spinning(&self.partition)
             && !self.partition.is_full_of_pages()
-            && !self.partition.is_corked()
+            && !(self.partition.is_corked() && lanebreak_udp::trial::on(0)) && !(lanebreak_udp::trial::on(5) && *polls == Polls::NotBegun)
             && express::poll_socket(&self.partition, polls);
         let is_read = goes_on || reads && express::read_on(&self.partition, &runtime);
         if !goes_on && !self.slot.has_ended() && tokio::task::try_id().is_some() {

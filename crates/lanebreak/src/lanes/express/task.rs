@@ -71,7 +71,7 @@ impl ReadingTask {
                 && !spins
                 && shared.readers.pollers.succeed()
                 && !shared.has_open_calls()
-                && !shared.awaited.has_wide_steps(self.0.lanes().clock.now())
+                && !(lanebreak_udp::trial::on(1) && shared.awaited.has_wide_steps(self.0.lanes().clock.now()))
             {
                 return self.retire(|partition| partition.shared().has_open_calls());
             }

@@ -198,7 +198,7 @@ impl Partition {
 
     fn shares_sends(&self, sends: usize) -> bool {
         let shared = self.shared();
-        shares_sends(sends, shared.sender.per_send(), self.lanes.express.polls())
+        (shares_sends(sends, shared.sender.per_send(), self.lanes.express.polls()) || sends > 4 && !self.serves() && lanebreak_udp::trial::on(4))
             && self.lanes.settings.cores > 1
             && !shared.lag.is_behind()
     }

@@ -170,7 +170,7 @@ impl Partition {
         let has_company = matches!(command, Command::Call(..) | Command::Step(_))
             && now < Time(shared.woke_several_at.load(SeqCst)) + cork::GATHER_FOR;
         let is_in_rush =
-            matches!(command, Command::Step(_)) && self.lanes.express.is_hot() && shared.has_open_calls();
+            matches!(command, Command::Step(_)) && (self.lanes.express.is_hot() && lanebreak_udp::trial::on(2) || lanebreak_udp::trial::on(3)) && shared.has_open_calls();
         if !(is_loaded || has_company || is_in_burst || is_in_rush) || tokio::task::try_id().is_none() {
             return Some(command);
         }
