@@ -172,7 +172,7 @@ impl Gate {
             // A delay that has come all at once has held up many more calls than were ahead of its first ones.
             sample.position.max(limit.first_open)
         };
-        let ratio = sample.ratio(window, wait.min(HOST_ALLOWANCE)).min(2.0);
+        let ratio = sample.ratio(window, wait.min(super::v("ALLOW", HOST_ALLOWANCE))).min(2.0);
 
         // A window's answers move the limit all the way. So does a round trip's time, if the rate has fallen and few come.
         let step_calls = limit.step_calls.max(1.0);
@@ -232,7 +232,7 @@ impl Sample {
         }
         // A small window has a higher target, as in Swift. So a light caller loses nothing beside heavy ones.
         let lightness = window.sqrt().recip();
-        let target = HOST_TARGET * (1.0 + lightness.min(4.0)) + allowance * (1.0 + lightness.min(0.5));
+        let target = super::v("TARGET", HOST_TARGET) * (1.0 + lightness.min(4.0)) + allowance * (1.0 + lightness.min(0.5));
         let took = self.took.max(delay);
         (took - delay + target) / took
     }

@@ -314,6 +314,7 @@ impl<T> Caller<T> {
         sample: Sample,
         (held, waited): (Option<Duration>, Duration),
     ) {
+        if super::x(2) { return; } //TMP
         let (peers, peer) = (self.peers.all.len() + self.peers.sleepers.len(), &mut self.peers.all[key]);
         let Some(link) = &peer.link else { return };
         let (Losses { packets, lost }, rtt) = (std::mem::take(&mut peer.path.losses), peer.path.round_trip);

@@ -67,12 +67,13 @@ impl<T> Caller<T> {
         id: GateId,
         step: (impl Iterator<Item = &'a Call> + Clone, Time),
     ) -> Time {
-        let share = if id.is_none() { BATCH_SHARE } else { 1.0 };
+        let share = if id.is_none() { crate::express::caller::v("BATCH", BATCH_SHARE) } else { 1.0 };
         let opens_at = match self.gate(id).zip(self.window(id)) {
             Some((gate, window)) if window.has_room_for_step() => gate.opens_at(share).max(window.opens_at()),
             Some(_) => now + REVIEW_EVERY,
             None => Time(0),
         };
+        let opens_at = if id.is_none() && self.admission.is_clogged { opens_at.max(now + Duration::from_millis(2)) } else { opens_at };
         if now < opens_at && self.is_exempt(now, id, step) { Time(0) } else { opens_at }
     }
 

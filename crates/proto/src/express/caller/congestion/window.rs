@@ -171,11 +171,13 @@ impl Default for Window {
 
 impl Window {
     pub fn has_room(&self) -> bool {
+        if crate::express::caller::x(1) { return true; } //TMP
         self.used < self.limit as u32
     }
 
     #[inline]
     pub fn has_room_for_step(&self) -> bool {
+        if crate::express::caller::x(1) { return true; } //TMP
         self.used + self.reserved < self.limit as u32
     }
 
@@ -184,6 +186,7 @@ impl Window {
         if are_reserved { &mut self.reserved } else { &mut self.used }
     }
 
+    pub fn show(&self, now: Time) -> String { format!("used {}+{} lim {:.0} tight {} ovl {} q {:.0}", self.used, self.reserved, self.limit, u8::from(now < self.tight_until), u8::from(self.overload.is_on()), self.estimate.queue * 1e3) } //TMP
     /// Forgets all but its round trip.
     pub fn restart(&mut self) {
         let rtt = std::mem::take(self).estimate.rtt;
@@ -203,6 +206,7 @@ impl Window {
     }
 
     pub fn has_room_to_retry(&self) -> bool {
+        if crate::express::caller::x(1) { return true; } //TMP
         self.used < 2 * (self.limit as u32 + 1)
     }
 
