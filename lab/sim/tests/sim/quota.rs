@@ -44,3 +44,10 @@ fn throttled_hosts_that_are_offered_too_much_still_carry_what_fits() {
     });
     expect_excess(BUG, "calls a second too few succeeded", shortfall, 0..=6_000);
 }
+#[test]
+fn tmp_quota() { //TMP
+    let (workload, history) = mesh("quota", 24_000, 1).run(1);
+    let calls = Vec::from_iter(workload.trace.iter().zip(&history.calls));
+    let steps = Vec::from_iter(calls.chunk_by(|a, b| a.0.step == b.0.step));
+    println!("steps {} whole {} part {} failed {} unknown {}", steps.len(), steps.iter().filter(|s| s.iter().all(|c| !c.1.outcome.is_error())).count(), steps.iter().filter(|s| s.iter().any(|c| c.1.outcome == Outcome::NotExecuted) && s.iter().any(|c| !c.1.outcome.is_error())).count(), calls.iter().filter(|c| c.1.outcome.is_error()).count(), calls.iter().filter(|c| c.1.outcome == Outcome::Unknown).count());
+}

@@ -155,3 +155,11 @@ fn marks_alone_make_no_megabyte_late() {
     let bug = "bug-marks-amid-jitter-make-a-megabyte-late";
     lanebreak_test_support::expect_excess(bug, "draws fail a call", failed.len(), 0..=60);
 }
+
+#[test]
+fn tmp_draws() { //TMP
+    for seed in [50000201314, 50000203793, 50000203971, 50000209240, 50000209607, 55000208108_u64] {
+        let f = Vec::from_par_iter((0..200_u64).into_par_iter().filter_map(|d| swarm::try_again(seed, d).breaches.first().cloned()));
+        println!("{seed} {} {:?}", f.len(), &f[..f.len().min(4)]);
+    }
+}

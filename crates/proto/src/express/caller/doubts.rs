@@ -33,6 +33,7 @@ impl Doubts {
     /// Whether a call or hello that has `waited` so long may start a test now. If so, the test is counted.
     pub fn try_take(&mut self, now: Time, waited: Duration) -> bool {
         let is_explained = waited < MAX_EXPLAINED && self.is_congested(now);
+        if super::x(41) && self.is_congested(now) { self.free_until = Time(0); } //TMP
         if now < self.free_until || now < self.next_at || is_explained {
             return now < self.free_until;
         }
@@ -71,6 +72,7 @@ impl Doubts {
     }
 
     pub fn on_finding(&mut self, now: Time) {
+        if super::x(40) && self.is_congested(now) || super::x(42) { return; } //TMP
         self.free_until = now + MEMORY;
     }
 }

@@ -210,7 +210,7 @@ impl<T> Caller<T> {
         if has_shrunk || has_lost_marks {
             self.network.doubts.on_finding(now);
             // The fault may lie at our own end, and their next retries are up to 200 ms away.
-            for (peer, age) in Vec::from_iter(self.silent_peers(now).take(MAX_PROMPT_PROBES)) {
+            for (peer, age) in Vec::from_iter(self.silent_peers(now).take(if super::x(43) && !has_lost_marks { 0 } else { MAX_PROMPT_PROBES })) {
                 self.knock(now, peer, (age, false));
             }
         }
