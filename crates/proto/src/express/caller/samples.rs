@@ -141,7 +141,7 @@ impl<T> Caller<T> {
             in_repairs: (took - served - waited - in_socket - on_the_way).max(0.0),
         };
         let unstated = (took - whole.in_hosts - (served - queued).max(0.0) - peer.link.as_ref().map_or(0.0, |it| it.channel.path_round_trip().as_secs_f32())).max(0.0);
-        let extra = if super::x(8) && waited >= CLEAR_WAIT || super::x(12) && whole.in_hosts > CLEAR_WAIT { unstated } else if super::x(13) { unstated.min(self.outbox.lag.as_secs_f32()) } else { 0.0 };
+        let extra = if super::x(8) && waited >= CLEAR_WAIT { (on_the_way - peer.link.as_ref().map_or(0.0, |it| it.channel.path_round_trip().as_secs_f32())).max(0.0) } else if super::x(12) && whole.in_hosts > CLEAR_WAIT { unstated } else if super::x(13) { unstated.min(self.outbox.lag.as_secs_f32()) } else { 0.0 };
         let whole = Sample { in_hosts: whole.in_hosts + extra, ..whole };
         self.trace.n += 1.0; for (s, v) in self.trace.sums.iter_mut().zip([took, in_socket, waits.for_handlers, waited, on_the_way]) { *s += v; } //TMP
         let samples = if whole.in_hosts < CLEAR_WAIT { peer.promptness.samples.saturating_add(1) } else { 0 };
