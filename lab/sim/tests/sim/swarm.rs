@@ -88,6 +88,25 @@ fn a_request_under_way_finds_new_terms_in_time_on_most_draws() {
     assert!(failed < 56, "{failed} of 400 draws failed");
 }
 
+const DROPPING_HOP: &str = "bug-a-hop-that-begins-to-drop-packets-can-stall-a-call";
+
+/// Rules T3 and T4.
+#[test]
+fn a_hop_that_begins_to_drop_packets_stalls_no_call() {
+    let breaches = |seed| (0..10).flat_map(move |draw| swarm::try_again(seed, draw).breaches);
+    let breaches = Vec::from_iter([50_000_209_240, 50_000_209_607].into_iter().flat_map(breaches));
+    assert_none(breaches.iter().filter(|it| !it.contains("the longest stall")).cloned().collect());
+    lanebreak_test_support::expect_excess(DROPPING_HOP, "draws stall a call", breaches.len(), 0..=20);
+}
+
+/// P40.
+#[test]
+fn a_suspect_that_returns_as_a_hop_begins_to_drop_marks_is_served_within_a_second() {
+    let breaches = Vec::from_iter((0..10).flat_map(|draw| swarm::try_again(50_000_201_314, draw).breaches));
+    assert_none(breaches.iter().filter(|it| !it.contains("may not be not_executed")).cloned().collect());
+    lanebreak_test_support::expect_excess(DROPPING_HOP, "calls are refused", breaches.len(), 0..=10);
+}
+
 /// Rule D4. A welcome waits in a queue for most of a second, and a long request then goes by its clock.
 #[test]
 fn a_long_request_after_a_late_welcome_does_not_expire_early_on_any_draw() {

@@ -136,8 +136,13 @@ impl<T> Caller<T> {
         {
             return;
         }
+        let mut in_hosts = in_server + waited;
         if let Some(link) = &mut peer.link {
             link.stated_wait = echo.waited + echo.queued;
+            // A host that reads late also sends late, and nothing states that wait.
+            if self.admission.reads_late {
+                in_hosts += (on_the_way - link.channel.path_round_trip().as_secs_f32()).max(0.0);
+            }
         }
         let whole = Sample {
             calls,
@@ -146,7 +151,7 @@ impl<T> Caller<T> {
             is_first: share.gates[0].0 == 0,
             before_leaving: (left_at - (bundle.class.deadline - bundle.class.timeout)).as_secs_f32(),
             took,
-            in_hosts: in_server + waited,
+            in_hosts,
             in_repairs: (took - served - waited - in_socket - on_the_way).max(0.0),
         };
         let samples = if whole.in_hosts < CLEAR_WAIT { peer.promptness.samples.saturating_add(1) } else { 0 };
@@ -161,7 +166,10 @@ impl<T> Caller<T> {
             peer.promptness.stops_until = now + STOPS_FOR;
         }
         let theirs = Sample { position: at_peer, limit: peer_limit, in_hosts: in_server, ..whole };
-        self.admission.on_sample(now, Some(peer), &theirs);
+        // A caller that is short of processor time cures its quiet peers' waits by its shared gate. Theirs would only part its batches.
+        if is_busy || !self.admission.reads_late {
+            self.admission.on_sample(now, Some(peer), &theirs);
+        }
         // Clear peers would otherwise open the shared gate for those behind its bottleneck.
         if now >= self.admission.shared.limited_until() || !peer.is_clear(now) {
             let ours = if is_busy { Sample { in_hosts: waited, ..whole } } else { whole };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::hosts::{Hosts, Record};
+use super::hosts::{Hosts, Record, Tally};
 use super::world::{MS, SECOND};
 use crate::{Failure, NewCall, Refusal, Time};
 
@@ -96,6 +96,35 @@ fn a_pause_of_a_second_at_either_end_gets_no_error() {
         let all = hosts.tally(0..5, ALWAYS);
         assert_eq!(all.shed + all.otherwise, 0, "{paused}: {all:?}");
     }
+}
+
+/// Host 0 makes 12,000 calls a second to 48 others. It has its core once in 40 ms, and then has time for so many `sends`.
+fn calls_of_a_starved_caller(sends: usize) -> Tally {
+    let mut hosts = Hosts::new(49);
+    hosts.step(0, &Vec::from_iter(1..49));
+    hosts.run(10 * MS);
+    hosts.all[0].sends = sends;
+    for tick in 0..4_000 {
+        hosts.all[0].reads = if tick % 40 == 0 { usize::MAX } else { 0 };
+        let step = Vec::from_iter((0..12).map(|_| hosts.rng.usize(1..49)));
+        hosts.load(MS, &[(0..1, 1_000.0, &step)]);
+    }
+    hosts.all[0].reads = usize::MAX;
+    hosts.finish();
+    hosts.tally(0..1, ALWAYS)
+}
+
+#[test]
+fn a_caller_that_seldom_has_its_core_keeps_up_by_larger_bundles() {
+    for all in [32, 16].map(calls_of_a_starved_caller) {
+        assert_eq!(all.shed + all.otherwise, 0, "{all:?}");
+    }
+}
+
+#[test]
+fn a_caller_that_cannot_send_its_load_refuses_the_excess_and_leaves_no_call_unknown() {
+    let all = calls_of_a_starved_caller(8);
+    assert!(all.shed > 0 && all.otherwise == 0, "{all:?}");
 }
 
 #[test]

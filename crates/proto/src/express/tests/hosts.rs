@@ -24,6 +24,8 @@ pub struct Host {
     pub response_bytes: usize,
     /// How many packets it reads in a millisecond. With none it is paused.
     pub reads: usize,
+    /// How many sends it makes in a millisecond, unless it is paused.
+    pub sends: usize,
     socket: VecDeque<(Time, usize, Vec<u8>)>,
     /// With when each was read.
     requests: VecDeque<(Time, Request)>,
@@ -83,6 +85,7 @@ impl Hosts {
             burns: Duration::ZERO,
             response_bytes: 0,
             reads: usize::MAX,
+            sends: usize::MAX,
             socket: VecDeque::new(),
             requests: VecDeque::new(),
             free_at: Time(0),
@@ -154,7 +157,7 @@ impl Hosts {
     }
 
     fn pass(&mut self, index: usize) {
-        let (now, Host { express, burns, response_bytes, reads, socket, requests, free_at }) =
+        let (now, Host { express, burns, response_bytes, reads, sends, socket, requests, free_at }) =
             (self.now, &mut self.all[index]);
         for (arrived_at, from, packet) in socket.drain(..socket.len().min(*reads)) {
             express.handle_arrival(now, arrived_at, address(from), address(index), &packet);
@@ -187,7 +190,8 @@ impl Hosts {
             express.answer_after(now, request.id, start - read_at, answer);
         }
         let mut buffer = [0; MAX_BATCH_BYTES];
-        while let Some(transmit) = express.poll_transmit(now, &mut buffer) {
+        for _ in 0..*sends {
+            let Some(transmit) = express.poll_transmit(now, &mut buffer) else { break };
             let to = (0..).find(|&host| address(host) == transmit.to).expect("it is one of the hosts");
             for packet in buffer[..transmit.bytes].chunks(transmit.segment_bytes) {
                 self.sent += 1;

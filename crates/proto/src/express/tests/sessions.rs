@@ -1,10 +1,12 @@
 //! How shards get their sessions: keys and roles (rule K8), rejects (F3), held calls (S10), and sharing.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::fleet::{Fleet, HANG, Token, US, at, key};
+use super::hosts::Hosts;
 use super::world::{MS, SECOND};
 use crate::units::SessionId;
 use crate::wire::{Sealed, SessionHeader, kind};
@@ -166,4 +168,22 @@ fn a_peer_that_has_slept_goes_on_in_its_channel() {
     }
     assert_eq!(fleet.hellos(), 12);
     fleet.check();
+}
+
+/// Rule S4.
+#[test]
+fn hellos_that_have_waited_together_draw_one_welcome_and_a_later_one_draws_another() {
+    for lost in [0, 1] {
+        let (mut hosts, mut to_lose) = (Hosts::new(2), 0..lost);
+        hosts.network = Box::new(move |_, to| (to == 0 || to_lose.next().is_none()).then_some(Duration::ZERO));
+        hosts.all[0].reads = 0;
+        hosts.step(1, &[0]);
+        hosts.run(150 * MS);
+        hosts.all[0].reads = usize::MAX;
+        hosts.run(MS);
+        let server = hosts.all[0].express.counters();
+        assert!(server.packets_received > 3 && server.packets_sent == 1, "{server:?}");
+        hosts.finish();
+        assert_eq!(hosts.tally(1..2, 0.0..1.0).succeeded, 1);
+    }
 }
