@@ -175,7 +175,8 @@ fn a_peer_that_has_slept_goes_on_in_its_channel() {
 fn hellos_that_have_waited_together_draw_one_welcome_and_a_later_one_draws_another() {
     for lost in [0, 1] {
         let (mut hosts, mut to_lose) = (Hosts::new(2), 0..lost);
-        hosts.network = Box::new(move |_, to| (to == 0 || to_lose.next().is_none()).then_some(Duration::ZERO));
+        hosts.network =
+            Box::new(move |_, to| (to == 0 || to_lose.next().is_none()).then_some(Duration::ZERO));
         hosts.all[0].reads = 0;
         hosts.step(1, &[0]);
         hosts.run(150 * MS);
