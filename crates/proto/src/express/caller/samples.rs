@@ -166,10 +166,7 @@ impl<T> Caller<T> {
             peer.promptness.stops_until = now + STOPS_FOR;
         }
         let theirs = Sample { position: at_peer, limit: peer_limit, in_hosts: in_server, ..whole };
-        // A caller that is short of processor time cures its quiet peers' waits by its shared gate. Theirs would only part its batches.
-        if is_busy || !self.admission.reads_late {
-            self.admission.on_sample(now, Some(peer), &theirs);
-        }
+        self.admission.on_sample(now, Some(peer), &theirs);
         // Clear peers would otherwise open the shared gate for those behind its bottleneck.
         if now >= self.admission.shared.limited_until() || !peer.is_clear(now) {
             let ours = if is_busy { Sample { in_hosts: waited, ..whole } } else { whole };
