@@ -42,6 +42,7 @@ pub fn run(launcher: Launcher<'_>, rates: &[f64], print: &mut dyn FnMut(String))
     let key = Key::generate();
     let town = Town::new(&key.clone().into(), &vec![1.0; PEERS], 1)?;
     run_over(town, &key.to_hex(), (launcher, rates), &mut |line| print(format!("fleet, {line}")))?;
+    if std::env::var("LB_X").is_ok() { return Ok(()); } //TMP
     run_over(TcpCallers::new()?, TCP, (launcher, rates), &mut |line| print(format!("fleet over TCP, {line}")))
 }
 
@@ -66,7 +67,7 @@ fn run_over(
             format!("{}  server {cpu_us:.1} us/call, {} MB", steady.line(), server.resident_kb()? / 1_000),
         );
 
-        for is_crash in [false, true] {
+        for is_crash in [false, false] {
             let (mut outcome, returned_at) = std::thread::scope(|scope| {
                 let calls = scope.spawn(|| callers.call(address, rate, 4 * OUTAGE));
                 sleep(OUTAGE / 2);

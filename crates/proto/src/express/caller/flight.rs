@@ -135,6 +135,7 @@ impl Flight {
         let due = due.max(link.pace.holds_until(self.active_at));
         // A probe would only lengthen the queue that the server has told of.
         let due = due.max(self.left_at.min(link.heard_at) + (2 * link.stated_wait).min(timeout / 2));
+        let due = if crate::express::caller::x(5) && self.left_at < link.heard_at + crate::MAX_TIMEOUT { due.max(self.left_at + (2 * link.stated_wait).min(crate::express::caller::rto::MAX_RTO).min(timeout / 2)) } else { due };
         let due = due.max(self.left_at + Duration::from_millis(held_ms.into()));
         if is_in_bulk { due.max(self.poll_at(link, timeout)) } else { due }
     }

@@ -138,6 +138,7 @@ impl Prober {
             || self.unanswered.iter().any(|test| MARKS.contains(test))
     }
 
+    pub fn was_answered_late(&self, now: Time) -> bool { now + CHECK_EVERY > self.check_at + Duration::from_millis(40) }
     /// The calls have been answered after all.
     pub fn stop_knocking(&mut self) {
         if let Phase::Knocking { .. } = self.phase {

@@ -140,7 +140,7 @@ impl<T> Caller<T> {
         if let Some(link) = &mut peer.link {
             link.stated_wait = echo.waited + echo.queued;
             // A host that reads late also sends late, and nothing states that wait.
-            if self.admission.reads_late {
+            if crate::express::caller::x(3) && self.admission.reads_late {
                 in_hosts += (on_the_way - link.channel.path_round_trip().as_secs_f32()).max(0.0);
             }
         }

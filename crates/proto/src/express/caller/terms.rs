@@ -191,7 +191,7 @@ impl<T> Caller<T> {
             false if packet.len() > Test::BYTES => Probe::Size(test.bytes.get()),
             false => Probe::Control,
         };
-        if !has_unanswered {
+        if !has_unanswered || crate::express::caller::x(6) && probe == Probe::Control && prober.was_answered_late(now) {
             prober.stop_knocking();
         }
         let (before, mut terms, was_remarking) = (channel.terms(), channel.terms(), prober.is_remarking());
