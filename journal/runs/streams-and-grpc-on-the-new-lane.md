@@ -30,8 +30,8 @@ Its machine was quieter, so the difference is no measure of that commit. The pro
 ## The worst gap: idle trunks
 
 An idle trunk sent only its one packet each way for each hold. But a quarter of the router's time went to the lane's timers: a call was reviewed every 250 ms in case its timeout had fallen, even while its server held it for 1.6 s.
-A cure, by which a held call sets no timer within its hold, is written but not merged. A trunk's own timer also fired once a hold with nothing to do, and no longer does.
-With both, one profile of 19,200 in Rust, on a busy machine, fell from 68% of a core to 41%. The two changes were not measured apart.
+A held call now sets no timer within its hold. A trunk's own timer also fired once a hold with nothing to do, and no longer does.
+One profile of 19,200 in Rust, on a busy machine, fell from 68% of a core to 41%. The two changes were not measured apart.
 Three runs in turn on four cores that tests were also using were mixed: 400 streams took 4.4, 3.6 and 4.4% before, and 3.5, 3.5 and 2.6% after; 19,200 took 74, 78 and 148% before, and 99, 155 and 41% after.
 So **the gain is not yet shown on an idle machine**, and the table is from before these changes. The runs near or over 100% were not traced. They look like the backlog that feeds itself, which late answers caused before.
 

@@ -135,8 +135,14 @@ impl Flight {
         let due = due.max(link.pace.holds_until(self.active_at));
         // A probe would only lengthen the queue that the server has told of.
         let due = due.max(self.left_at.min(link.heard_at) + (2 * link.stated_wait).min(timeout / 2));
-        let due = due.max(self.left_at + Duration::from_millis(held_ms.into()));
+        let due = due.max(self.held_until(held_ms));
         if is_in_bulk { due.max(self.poll_at(link, timeout)) } else { due }
+    }
+
+    /// Until when its server may hold a long poll on purpose.
+    #[inline]
+    pub fn held_until(&self, held_ms: u16) -> Time {
+        self.left_at + Duration::from_millis(held_ms.into())
     }
 
     /// When to poll calls that are in the bulk lane. A channel's polls fall on one grid, and so share packets.

@@ -108,8 +108,9 @@ impl<T> Caller<T> {
             (Stage::Forming(..) | Stage::Returned(_), _) => bundle.leave_by(),
             (Stage::Sent(flight), Some(link)) => {
                 let at = flight.probe_at(&self.rto, link, bundle.class).min(bundle.last_chance(link));
-                // A longer timeout may fall long before it has passed.
-                if flight.is_working() || flight.is_overdue { at } else { at.min(now + MAX_RTO) }
+                // A longer timeout may fall long before it has passed. A hold does not.
+                let review_at = (now + MAX_RTO).max(flight.held_until(bundle.class.held_ms));
+                if flight.is_working() || flight.is_overdue { at } else { at.min(review_at) }
             }
 
             _ => now + self.rto.timeout().max(MAX_BACKOFF),

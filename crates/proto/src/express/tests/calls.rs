@@ -1,9 +1,11 @@
 //! What calls cost and how they end, while the server stays up.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::hosts::Hosts;
 use super::world::{MS, ONE_WAY, Order, Record, SECOND, SMALL, World};
-use crate::{Config, Outcome};
+use crate::{Config, NewCall, Outcome};
 
 fn packets(world: &World) -> [u64; 2] {
     [world.callers_count(|it| it.packets_sent), world.callers_count(|it| it.packets_received)]
@@ -286,4 +288,23 @@ fn responses_that_are_kept_pin_few_of_their_blocks() {
     let pinned = world.records.iter().step_by(2).filter(shares_a_block).count();
     assert!((1..=(1 << 20) / 2_000).contains(&pinned), "{pinned}");
     world.check();
+}
+
+#[test]
+fn a_held_call_sets_no_timer_within_its_hold_and_is_asked_after_once_that_is_over() {
+    let mut hosts = Hosts::new(2);
+    hosts.step(0, &[1]);
+    hosts.run(500 * MS);
+    hosts.network = Box::new(|_, _| None);
+    hosts.step_with(0, &[1], |call| NewCall { held_ms: 1_600, ..call });
+    let (held_until, mut timers) = (hosts.now + 1_600 * MS, BTreeSet::new());
+    while hosts.now < held_until {
+        hosts.run(MS);
+        timers.extend(hosts.all[0].express.poll_timeout().filter(|&at| at < held_until));
+    }
+    // The peer's own timer may fire.
+    assert!(timers.len() <= 1, "{timers:?}");
+    hosts.network = Box::new(|_, _| Some(Duration::ZERO));
+    hosts.run(20 * MS);
+    assert!(matches!(hosts.records[1].ended, Some((_, Ok(_)))));
 }
