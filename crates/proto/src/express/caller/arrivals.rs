@@ -49,6 +49,7 @@ impl<T> Caller<T> {
             link.pace.lost_at = now;
         }
         if link.overdue.is_some() {
+            self.peers.all[peer].note_return(now);
             self.end_silence(peer);
         }
         self.counters.packets_lost += u64::from(losses.lost);

@@ -183,6 +183,7 @@ impl<T> Caller<T> {
             self.hello_budget.earn(Earning::StillWorking);
             return Ok(());
         }
+        self.peers.all[key].note_return(now);
         let hellos = self.peers.all[key].handshake.as_ref().map_or(1, |it| it.hellos);
         let Welcomed { peer, sent_at, began, session } =
             self.peers.on_welcome(now, (key, welcome), &mut self.outbox)?;

@@ -22,6 +22,8 @@ use crate::wire::bundle::{Echo, Mask, Says};
 
 /// A peer is gone when it has been silent for this long and two timeouts, which congestion seldom explains.
 pub const GONE_AFTER: Duration = Duration::from_millis(100);
+/// A peer that has been silent for so long was in an outage.
+const OUTAGE_AFTER: Duration = Duration::from_millis(500);
 /// With fewer calls than this, a channel may never have seen its path empty.
 const NEW_CALLS: u64 = 8;
 /// With a shorter timeout, a call cannot wait out the trial of a deep buffer.
@@ -55,6 +57,8 @@ pub struct PathState {
     timed_at: Time,
     /// Bundles whose steps have started wait for room in the peer's own window.
     is_blocked: bool,
+    /// The losses of an outage have yet to be reported. If many peers return together, they would pass for an overflow.
+    ends_outage: bool,
     /// When a step for this peer alone last passed its queue, since the peer was faulty.
     pub passed_at: Time,
 }
@@ -111,6 +115,12 @@ impl Peer {
         let does = self.path.is_blocked && self.window.window.has_room();
         self.path.is_blocked &= !does;
         does
+    }
+
+    /// Takes a packet or a welcome, before that ends any silence.
+    #[cold]
+    pub(super) fn note_return(&mut self, now: Time) {
+        self.path.ends_outage |= self.silent_since().is_some_and(|since| now > since + OUTAGE_AFTER);
     }
 
     /// When the first of the tries left that make it silent.
@@ -276,7 +286,9 @@ impl<T> Caller<T> {
         let (is_hasty, is_parked) = (bundle.class.timeout < HASTY_BELOW, flight.is_working());
         let waited = flight.left_at - (bundle.class.deadline - bundle.class.timeout);
         let sample = Sample { calls: calls as f32, is_progress, is_hasty, ..Sample::default() };
-        self.tell_windows(now, bundle.peer, sample, (held, waited));
+        let peer = bundle.peer;
+        self.tell_windows(now, peer, sample, (held, waited));
+        self.peers.all[peer].path.ends_outage = false;
         if is_parked {
             self.hold_slots(key, |_| Slots::default());
         }
@@ -316,7 +328,8 @@ impl<T> Caller<T> {
     ) {
         let (peers, peer) = (self.peers.all.len() + self.peers.sleepers.len(), &mut self.peers.all[key]);
         let Some(link) = &peer.link else { return };
-        let (Losses { packets, lost }, rtt) = (std::mem::take(&mut peer.path.losses), peer.path.round_trip);
+        let (losses, rtt) = (std::mem::take(&mut peer.path.losses), peer.path.round_trip);
+        let Losses { packets, lost } = if peer.path.ends_outage { Losses::default() } else { losses };
         let sample = Sample {
             rtt,
             least_rtt: link.channel.path_round_trip().min(rtt),

@@ -275,6 +275,25 @@ fn closing_ends_the_calls_that_wait() {
 }
 
 #[test]
+fn the_losses_of_peers_that_return_together_pass_for_no_overflow() {
+    let (mut hosts, mut rng) = (Hosts::new(121), fastrand::Rng::with_seed(1));
+    let cut = Time(0) + 2 * SECOND..Time(0) + 5 * SECOND;
+    // The hosts are busier after the cut, which makes their packets later.
+    hosts.network = Box::new(move |now, to| {
+        let delay = if now < cut.end { rng.u32(1..4) } else { rng.u32(2..20) };
+        (to <= 80 || !cut.contains(&now)).then_some(delay * MS)
+    });
+    while hosts.now < Time(0) + 8 * SECOND {
+        let servers = [(); 12].map(|()| hosts.rng.usize(1..=120));
+        hosts.step(0, &servers);
+        hosts.run(7 * MS);
+    }
+    hosts.finish();
+    let after = hosts.tally(0..1, 5.5..8.0);
+    assert!(after.shed + after.otherwise == 0 && after.longest < 100 * MS, "{after:?}");
+}
+
+#[test]
 fn calls_to_dead_peers_do_not_fill_the_shared_gate() {
     let (mut hosts, servers) = (Hosts::new(19), Vec::from_iter(1..19));
     hosts.network = Box::new(|now, to| (to <= 12 || now < Time(0) + 2 * SECOND).then_some(MS));
