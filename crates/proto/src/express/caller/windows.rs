@@ -22,8 +22,8 @@ use crate::wire::bundle::{Echo, Mask, Says};
 
 /// A peer is gone when it has been silent for this long and two timeouts, which congestion seldom explains.
 pub const GONE_AFTER: Duration = Duration::from_millis(100);
-/// A peer that has been silent for so long was in an outage.
-const OUTAGE_AFTER: Duration = Duration::from_millis(500);
+/// A peer that has been silent for a whole call's time was in an outage. Congestion can explain a shorter silence.
+const OUTAGE_AFTER: Duration = crate::MAX_TIMEOUT;
 /// With fewer calls than this, a channel may never have seen its path empty.
 const NEW_CALLS: u64 = 8;
 /// With a shorter timeout, a call cannot wait out the trial of a deep buffer.
