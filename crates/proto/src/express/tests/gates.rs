@@ -244,3 +244,20 @@ fn closing_ends_the_calls_that_wait() {
     assert!(hosts.records.iter().all(|call| call.ended.is_some()));
     assert!(matches!(hosts.records.last().unwrap().ended, Some((_, Err(Failure::NotExecuted(_))))));
 }
+
+#[test]
+fn calls_to_dead_peers_do_not_fill_the_shared_gate() {
+    let (mut hosts, servers) = (Hosts::new(19), Vec::from_iter(1..19));
+    hosts.network = Box::new(|now, to| (to <= 12 || now < Time(0) + 2 * SECOND).then_some(MS));
+    hosts.load(1_500 * MS, &[(0..1, 100.0, &servers)]);
+    // The servers are late for a moment, so the shared gate has a limit as a third of them die.
+    hosts.all.iter_mut().for_each(|host| host.burns = 15 * MS);
+    hosts.load(500 * MS, &[(0..1, 100.0, &servers)]);
+    hosts.all.iter_mut().for_each(|host| host.burns = Duration::ZERO);
+    hosts.load(3 * SECOND, &[(0..1, 100.0, &servers)]);
+    hosts.finish();
+    for call in hosts.records.chunks(18).flat_map(|step| &step[..12]) {
+        assert!(matches!(call.ended, Some((at, Ok(_))) if at < call.issued + SECOND), "{:?} {:?}", call.issued, call.ended);
+    }
+    hosts.assert_nothing_is_left();
+}
