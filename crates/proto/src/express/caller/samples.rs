@@ -36,6 +36,8 @@ pub struct Heard {
 pub struct Share {
     /// Its open calls that the gates count.
     calls: u32,
+    /// The shared gate no longer does, since their peer is faulty.
+    is_written_off: bool,
     /// When it was made, each gate had so many calls open, and this limit.
     gates: [(u32, f32); 2],
     /// Its calls that have been answered, and the seconds for which their handlers ran. The others may have waited for those.
@@ -60,7 +62,7 @@ impl Share {
             self.gates = gates.each_ref().map(|gate| (gate.open, gate.limit()));
         }
         self.calls += 1;
-        gates.into_iter().for_each(|gate| gate.open += 1);
+        self.counted_by(gates).for_each(|gate| gate.open += 1);
     }
 
     /// Counts the calls that have ended, if so many are `left`. Calls that their server holds were never counted.
@@ -68,7 +70,12 @@ impl Share {
     pub fn end_calls(&mut self, left: usize, gates: [&mut Gate; 2]) {
         let ended = self.calls.saturating_sub(left as u32);
         self.calls -= ended;
-        gates.into_iter().for_each(|gate| gate.open -= ended);
+        self.counted_by(gates).for_each(|gate| gate.open -= ended);
+    }
+
+    #[inline]
+    fn counted_by<'a>(&self, gates: [&'a mut Gate; 2]) -> impl Iterator<Item = &'a mut Gate> + use<'a> {
+        gates.into_iter().take(if self.is_written_off { 1 } else { 2 })
     }
 }
 
@@ -157,6 +164,18 @@ impl<T> Caller<T> {
         if now >= self.admission.shared.limited_until() || !peer.is_clear(now) {
             let ours = if is_busy { Sample { in_hosts: waited, ..whole } } else { whole };
             self.admission.on_sample(now, None, &ours);
+        }
+    }
+
+    /// Takes the calls to faulty peers out of the shared gate. They wait for no processor, and would fill it until their deadlines.
+    #[cold]
+    pub(super) fn write_off_faulty_peers(&mut self, now: Time) {
+        let counted = self.bundles.iter().filter(|(_, bundle)| !bundle.share.is_written_off);
+        let faulty = counted.filter(|(_, bundle)| self.is_faulty(now, &self.peers.all[bundle.peer]));
+        for key in Vec::from_iter(faulty.map(|(key, _)| key)) {
+            let share = &mut self.bundles[key].share;
+            share.is_written_off = true;
+            self.admission.shared.open -= share.calls;
         }
     }
 

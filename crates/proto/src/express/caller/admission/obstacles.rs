@@ -14,7 +14,7 @@ use crate::express::caller::windows::GONE_AFTER;
 use crate::units::Time;
 
 /// A queue at a full window is looked at this often, since its peer may fall silent.
-const REVIEW_EVERY: Duration = Duration::from_millis(25);
+pub(super) const REVIEW_EVERY: Duration = Duration::from_millis(25);
 
 impl<T> Caller<T> {
     pub(super) fn callee_of(&self, call: &Call) -> Callee {
@@ -29,7 +29,7 @@ impl<T> Caller<T> {
         id.map_or(Some(&self.admission.shared), |peer| Some(&self.peer(peer)?.gate))
     }
 
-    fn window(&self, id: GateId) -> Option<&Window> {
+    pub(super) fn window(&self, id: GateId) -> Option<&Window> {
         id.map_or(Some(&self.windows.controller.shared), |peer| Some(&self.peer(peer)?.window.window))
     }
 

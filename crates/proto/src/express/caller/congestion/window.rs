@@ -170,6 +170,7 @@ impl Default for Window {
 }
 
 impl Window {
+ pub fn show(&self, now: Time) -> String { format!("used {}+{} lim {:.0} tight {} ovl {} q {:.0} usual {:.0}", self.used, self.reserved, self.limit, u8::from(now < self.tight_until), u8::from(self.overload.is_on()), self.estimate.queue * 1e3, self.estimate.usual_slots()) } //TMP
     pub fn has_room(&self) -> bool {
         self.used < self.limit as u32
     }
