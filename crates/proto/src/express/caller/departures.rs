@@ -15,6 +15,10 @@ use crate::units::{Priority, Seq, Time};
 
 use super::{CANCELLED, Caller, LOST, Recipient, Timer, sender};
 
+/// Each look at a peer walks all its unsent bundles. So with more than this it is listed only once, in `ready` and among the blocked,
+/// or a pass would take the square of that time. With fewer, a needless look is cheaper than searching the lists.
+const LONG_BACKLOG: usize = 128;
+
 impl<T> Caller<T> {
     /// Sends the peer's bundles that its session can be trusted with `as_of` then, and asks for a welcome for the rest (rule S5).
     pub(super) fn send_unsent(
@@ -42,7 +46,10 @@ impl<T> Caller<T> {
         let (mut needs_welcome, mut needs_room, mut has_new) = (false, false, false);
         let (mut needs_probe, mut gives_up_at) = (false, Time::NEVER);
         let spares_handshake = self.spares_handshake(now, key, &unsent, !is_trusted);
-        let mut is_blocked = false;
+        let (mut is_blocked, has_long_backlog) = (false, unsent.len() > LONG_BACKLOG);
+        if has_long_backlog {
+            self.ready.retain(|&it| it != key);
+        }
         unsent.retain(|&mut key| {
             let Some(bundle) = self.bundles.get(key) else { return false };
             let has_session = is_trusted
@@ -100,6 +107,9 @@ impl<T> Caller<T> {
         });
         if needs_room {
             self.ready.push(key);
+        }
+        if has_long_backlog {
+            self.windows.keep_first_turn(key);
         }
         let peer = &mut self.peers.all[key];
         peer.unsent = unsent;

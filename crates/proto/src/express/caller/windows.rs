@@ -97,6 +97,12 @@ impl Windows {
         !self.blocked.is_empty() && self.controller.shared.has_room()
     }
 
+    /// Leaves a peer only the oldest of its places among the blocked.
+    pub fn keep_first_turn(&mut self, peer: PeerKey) {
+        let mut has_turn = false;
+        self.blocked.retain(|&it| it != peer || !std::mem::replace(&mut has_turn, true));
+    }
+
     fn block(&mut self, peer: PeerKey) {
         if self.blocked.back() != Some(&peer) {
             self.blocked.push_back(peer);
