@@ -13,6 +13,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -142,6 +143,8 @@ type Endpoint struct {
 	streams  map[string]StreamHandler
 	grpc     GRPCHandler
 	hasKeys  bool
+	// idempotent is that of its Config.
+	idempotent []string
 
 	// life guards the two fields below. Whoever uses the handle holds it for reading, except for the goroutine that polls.
 	life   sync.RWMutex
@@ -198,7 +201,7 @@ func Open(address string, config Config) (*Endpoint, error) {
 	}
 	e := &Endpoint{address: C.GoString(C.lb_address(handle)), handlers: maps.Clone(config.Handlers), handle: handle}
 	e.requests, e.grpc, e.hasKeys = make(chan *C.lb_job), config.GRPC, !config.WithoutKeys
-	e.streams = maps.Clone(config.Streams)
+	e.streams, e.idempotent = maps.Clone(config.Streams), slices.Clone(config.Idempotent)
 	e.open, e.endOpen = context.WithCancel(context.Background())
 	e.draining, e.beginDrain = context.WithCancel(e.open)
 	if err := e.startPolling(); err != nil {
@@ -213,6 +216,9 @@ func (e *Endpoint) Address() string { return e.address }
 
 // HasKeys reports whether the endpoint's calls are encrypted and authenticated.
 func (e *Endpoint) HasKeys() bool { return e.hasKeys }
+
+// IsIdempotent reports whether [Config.Idempotent] lists method.
+func (e *Endpoint) IsIdempotent(method string) bool { return slices.Contains(e.idempotent, method) }
 
 // Drain answers new requests and streams [ErrDraining] from now on, tells the handlers of streams, and waits until those that had
 // begun have ended. The end of ctx ends only the wait.

@@ -76,13 +76,14 @@ func addressOf(target string) (string, error) {
 }
 
 // Over sends a connection's unary calls to peer from your endpoint. It must come after every option that adds a unary
-// interceptor, since it is one that calls no other. If the peer has replicas, a method that has an idempotency_level gets a backup.
+// interceptor, since it is one that calls no other. If the peer has replicas, a method gets a backup if its idempotency_level is
+// NO_SIDE_EFFECTS, or the endpoint's Config.Idempotent lists it.
 func Over(endpoint *lanebreak.Endpoint, peer lanebreak.Peer) grpc.DialOption {
 	return grpc.WithChainUnaryInterceptor(func(
 		ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, byHTTP2 grpc.UnaryInvoker, options ...grpc.CallOption,
 	) error {
 		call := unaryCall{endpoint: endpoint, conn: conn, maxSend: math.MaxInt32, maxReceive: maxReceiveBytes}
-		err := call.invoke(ctx, lanebreak.Call{Peer: peerFor(method, peer), Method: method}, request, reply, options)
+		err := call.invoke(ctx, lanebreak.Call{Peer: peerFor(endpoint, method, peer), Method: method}, request, reply, options)
 		if slices.Contains(call.trailers[OutcomeKey], notExecuted) && status.Code(err) == codes.Unauthenticated {
 			// The server wants the connection's credentials. But the connection may lead to another server.
 			if address, _ := addressOf(conn.Target()); peer == lanebreak.At(address) {

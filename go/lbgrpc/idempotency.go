@@ -10,16 +10,17 @@ import (
 	"lanebreak"
 )
 
-// peerFor gives the calls of a method a backup, if there are replicas and its .proto file says that it may run twice.
-func peerFor(method string, peer lanebreak.Peer) lanebreak.Peer {
-	if peer.HasReplicas() && isIdempotent(method) {
+// peerFor gives the calls of a method a backup, if there are replicas and the method only reads or the caller has declared it.
+func peerFor(endpoint *lanebreak.Endpoint, method string, peer lanebreak.Peer) lanebreak.Peer {
+	if peer.HasReplicas() && (endpoint.IsIdempotent(method) || hasNoSideEffects(method)) {
 		return peer.WithBackup()
 	}
 	return peer
 }
 
-// isIdempotent reads the option idempotency_level of "/package.Service/Method".
-func isIdempotent(method string) bool {
+// hasNoSideEffects reads the option idempotency_level of "/package.Service/Method". The level IDEMPOTENT is not enough: it marks
+// a write, whose late copy could undo a later write.
+func hasNoSideEffects(method string) bool {
 	name := protoreflect.FullName(strings.Replace(strings.TrimPrefix(method, "/"), "/", ".", 1))
 	found, _ := protoregistry.GlobalFiles.FindDescriptorByName(name)
 	descriptor, isMethod := found.(protoreflect.MethodDescriptor)
@@ -27,5 +28,5 @@ func isIdempotent(method string) bool {
 		return false
 	}
 	options, _ := descriptor.Options().(*descriptorpb.MethodOptions)
-	return options.GetIdempotencyLevel() != descriptorpb.MethodOptions_IDEMPOTENCY_UNKNOWN
+	return options.GetIdempotencyLevel() == descriptorpb.MethodOptions_NO_SIDE_EFFECTS
 }
