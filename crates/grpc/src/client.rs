@@ -123,12 +123,9 @@ where
     let failure = Arc::<OnceLock<_>>::default();
     let told = failure.clone();
     tokio::spawn(async move {
-        let is_dropped = || told.get().is_some();
         tokio::select! {
             () = sender.stopped() => {}
-            Err(error) = body::send_rest(&mut sender, body.as_mut(), is_dropped) => {
-                drop(told.set(broken_request(error)))
-            }
+            Err(error) = body::send_rest(&mut sender, body.as_mut()) => drop(told.set(broken_request(error))),
         }
     });
     failure
@@ -156,15 +153,6 @@ impl Blame {
             return status::deadline_exceeded();
         }
         self.request.as_ref().and_then(|failure| failure.get().cloned()).unwrap_or(status)
-    }
-}
-
-/// The request's task must know at once that its call is gone. The stream's own tasks hear of that a moment later.
-impl Drop for Blame {
-    fn drop(&mut self) {
-        if let Some(failure) = &self.request {
-            let _ = failure.set(Status::cancelled(""));
-        }
     }
 }
 

@@ -40,6 +40,8 @@ mod roles;
 mod silence;
 #[path = "streams/starts.rs"]
 mod starts;
+#[path = "streams/turns.rs"]
+mod turns;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

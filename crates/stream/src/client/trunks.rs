@@ -12,9 +12,11 @@ use futures_util::future::{BoxFuture, Shared, WeakShared};
 use lanebreak::layers::{Host, RoleId};
 use lanebreak::{CallError, Endpoint};
 use tokio::runtime::Handle;
+use tokio::task::coop::unconstrained;
 use tokio::time::sleep;
 
 use super::trunk::{Joining, Trunk};
+use crate::pipe::Pipe;
 use crate::timing::{SWEEP, Terms};
 use crate::wire::{CHORES_IN_A_TELL, Header, Numbers, StreamId, TRUNK_METHOD};
 use crate::{helper, lock};
@@ -29,8 +31,11 @@ pub struct Trunks {
     /// Where each `Open` has gone whose stream is not yet on a trunk.
     pub opens: Mutex<HashMap<StreamId, (Endpoint, SocketAddr)>>,
     /// `None` while no task sweeps them.
-    openings: Mutex<Option<Vec<WeakShared<Opening>>>>,
+    openings: Mutex<Option<Vec<Watched>>>,
 }
+
+/// An opening, and its stream's requests.
+type Watched = (WeakShared<Opening>, Pipe);
 
 /// What a trunk's task is told.
 pub enum News {
@@ -75,28 +80,14 @@ impl Trunks {
     pub fn see_through(
         self: &Arc<Self>,
         opening: impl Future<Output = <Opening as Future>::Output> + Send + 'static,
+        requests: Pipe,
     ) -> Shared<Opening> {
         let (opening, mut openings) = (opening.boxed().shared(), lock(&self.openings));
         let is_first = openings.is_none();
-        openings.get_or_insert_default().extend(opening.downgrade());
+        openings.get_or_insert_default().extend(opening.downgrade().zip(Some(requests)));
         drop(openings);
-        is_first.then(|| self.helper.spawn(self.clone().sweep_while_needed()));
+        is_first.then(|| self.helper.spawn(Sweeper { trunks: Some(self.clone()), older: Vec::new() }.run()));
         opening
-    }
-
-    async fn sweep_while_needed(self: Arc<Self>) {
-        let mut older = Vec::new();
-        loop {
-            sleep(SWEEP).await;
-            older.retain(|it: &WeakShared<_>| {
-                it.upgrade().is_some_and(|it| tokio::task::coop::unconstrained(it).now_or_never().is_none())
-            });
-            let mut openings = lock(&self.openings);
-            older.append(openings.get_or_insert_default());
-            if older.is_empty() {
-                return *openings = None;
-            }
-        }
     }
 
     /// Gives `news` to the trunk with `server`, and starts one if there is none. `endpoint` has the role.
@@ -128,6 +119,36 @@ impl Trunks {
                 .call(server, TRUNK_METHOD, Header::default().goodbye().finish())
                 .detached();
         }
+    }
+}
+
+/// The task that polls slow openings. A close drops it, and then their senders stop, since nobody may poll those openings again.
+struct Sweeper {
+    /// `None` once no opening is left.
+    trunks: Option<Arc<Trunks>>,
+    older: Vec<Watched>,
+}
+
+impl Sweeper {
+    async fn run(mut self) {
+        while let Some(trunks) = self.trunks.clone() {
+            sleep(SWEEP).await;
+            self.older.retain(|(opening, _)| {
+                opening.upgrade().is_some_and(|opening| unconstrained(opening).now_or_never().is_none())
+            });
+            let mut openings = lock(&trunks.openings);
+            self.older.append(openings.get_or_insert_default());
+            if self.older.is_empty() {
+                (*openings, self.trunks) = (None, None);
+            }
+        }
+    }
+}
+
+impl Drop for Sweeper {
+    fn drop(&mut self) {
+        let newer = self.trunks.as_ref().and_then(|trunks| lock(&trunks.openings).take());
+        self.older.iter().chain(newer.iter().flatten()).for_each(|(_, requests)| requests.abandon());
     }
 }
 

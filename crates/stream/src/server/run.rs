@@ -16,6 +16,7 @@ use futures_util::{FutureExt, TryFutureExt};
 use lanebreak::layers::{Conclusion, Operation, Turn};
 use lanebreak::{Failure, Fault, HandlerError, Refusal, Request};
 use tokio::sync::oneshot;
+use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, sleep};
 
 use super::places::{Phase, Place};
@@ -88,17 +89,18 @@ impl Run {
             table.answer_open(*key);
             pending().await
         };
+        // A busy handler spends the whole of its task's budget at each poll, and must be stopped all the same.
         let was_reading = tokio::select! {
             biased;
             () = &mut running => return,
             () = answering => false,
-            was_reading = forgotten => was_reading == Ok(true),
-            () = client.places().reaches(Phase::Ending) => break_off(requests, responses, None),
+            was_reading = unconstrained(forgotten) => was_reading == Ok(true),
+            () = unconstrained(client.places().reaches(Phase::Ending)) => break_off(requests, responses, None),
         };
         if was_reading {
             tokio::select! {
                 () = running => {}
-                _ = table.helper.spawn(async { sleep(LAST_WORD).await }) => {}
+                _ = unconstrained(table.helper.spawn(async { sleep(LAST_WORD).await })) => {}
             }
         }
     }
@@ -147,7 +149,7 @@ async fn run(
     let (result, (pieces, end)) = tokio::select! {
         biased;
         result = &mut handler => (result, last.try_recv().unwrap_or_default()),
-        Ok((pieces, end)) = &mut last => {
+        Ok((pieces, end)) = unconstrained(&mut last) => {
             // The handler goes on, and may be waiting for what its client makes of these.
             responses.add(pieces, None);
             (handler.await, (Vec::new(), end))

@@ -260,3 +260,65 @@ async fn a_stream_times_out_though_its_server_finds_it_too_late_to_start_before_
     });
     expect_a_timeout_from(handler).await;
 }
+
+/// Runs `then` on the thread that stops `sender`. That is the trunk's, amid a turn, unless dropping the responses does so itself.
+fn when_stopped<F: FnOnce() + Send + 'static>(
+    sender: &lanebreak_stream::Sender,
+    then: F,
+) -> impl Sized + use<F> {
+    struct Then(Mutex<Option<Box<dyn FnOnce() + Send>>>);
+
+    impl std::task::Wake for Then {
+        fn wake(self: Arc<Self>) {
+            self.0.lock().unwrap().take().into_iter().for_each(|then| then());
+        }
+    }
+
+    let (mut stopped, waker) =
+        (Box::pin(sender.stopped()), Arc::new(Then(Mutex::new(Some(Box::new(then))))).into());
+    assert!(stopped.as_mut().poll(&mut std::task::Context::from_waker(&waker)).is_pending());
+    stopped
+}
+
+/// Two other streams' ends put the drop and the finish between the trunk's reading of its news and its next batch.
+#[tokio::test]
+async fn requests_that_are_finished_after_their_responses_were_dropped_do_not_look_complete() {
+    let (ends, mut ended) = tokio::sync::mpsc::unbounded_channel();
+    let (_endpoint, client) = serve(move |Exchange { mut requests, mut responses, .. }| {
+        let ends = ends.clone();
+        // On a task, which outlives the handler.
+        tokio::spawn(async move {
+            while let Ok(Some(item)) = requests.recv().await {
+                let _ = responses.send(item).await;
+            }
+            ends.send(requests.recv().await)
+        });
+        std::future::pending()
+    });
+    let on_a_trunk = async || {
+        let (mut sender, requests) = channel();
+        let mut responses = client.open(requests).await.unwrap();
+        for _ in 0..2 {
+            sender.send("item").await.unwrap();
+            responses.recv().await.unwrap();
+        }
+        (sender, responses)
+    };
+    let (upload, first, second) = (on_a_trunk().await, on_a_trunk().await, on_a_trunk().await);
+    sleep(Duration::from_millis(100)).await;
+    let upload = Arc::new(Mutex::new(Some(upload)));
+    let writing = upload.clone();
+    let _last = when_stopped(&second.0, move || {
+        let (sender, responses) = upload.lock().unwrap().take().unwrap();
+        drop(responses);
+        sender.finish();
+    });
+    let _sooner = when_stopped(&first.0, move || {
+        writing.lock().unwrap().as_mut().unwrap().0.write(["a part".into()], None);
+        drop(second.1);
+    });
+    drop(first.1);
+    for _ in 0..3 {
+        assert!(ended.recv().await.unwrap().is_err(), "the handler read a clean end");
+    }
+}
