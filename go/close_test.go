@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"io"
 	"sync"
 	"testing"
 	"time"
@@ -78,5 +79,66 @@ func closeAmidCalls(t *testing.T, first string) {
 		calls.Wait()
 		server.Close()
 		hung.Stop()
+	}
+}
+
+func TestACloseAmidAStreamInAnyStateEndsEveryWaitAtBothEnds(t *testing.T) {
+	for round := range *closes/8 + 1 {
+		for _, state := range []string{"unanswered", "opening", "open", "draining"} {
+			for _, sends := range []bool{true, false} {
+				closeAmidAStream(t, state, sends, time.Duration(round%25)*300*time.Microsecond)
+			}
+		}
+	}
+}
+
+type eitherEnd interface {
+	Send(item []byte) error
+	Receive() ([]byte, error)
+}
+
+// The endpoint is its own server. Both ends only send, or only receive.
+func closeAmidAStream(t *testing.T, state string, sends bool, after time.Duration) {
+	defer time.AfterFunc(time.Minute, func() { panic("a close hangs: " + state) }).Stop()
+	wait := func(end eitherEnd) {
+		for item := make([]byte, 1<<20); sends && end.Send(item) == nil; {
+		}
+		for _, err := end.Receive(); err == nil; _, err = end.Receive() {
+		}
+	}
+	began, ended := make(chan struct{}), make(chan struct{})
+	endpoint, err := Open("127.0.0.1:0", Config{WithoutKeys: true, Streams: map[string]StreamHandler{
+		"work": func(_ context.Context, stream *ServedStream) error {
+			close(began)
+			wait(stream)
+			close(ended)
+			return nil
+		},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	peer := At(endpoint.Address())
+	if state == "unanswered" {
+		peer = At("127.0.0.1:9")
+	}
+	stream, err := endpoint.OpenStream(t.Context(), peer, "work")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var waits sync.WaitGroup
+	waits.Go(func() { wait(stream) })
+	if state == "open" || state == "draining" {
+		<-began
+		waits.Go(func() { <-ended })
+	}
+	if state == "draining" {
+		waits.Go(func() { _ = endpoint.Drain(t.Context()) })
+	}
+	time.Sleep(after)
+	endpoint.Close()
+	waits.Wait()
+	if _, err := stream.Receive(); err == nil || err == io.EOF {
+		t.Error(state, err)
 	}
 }

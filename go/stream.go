@@ -97,7 +97,7 @@ func (e *Endpoint) openStream(ctx context.Context, call Call, sendsLater bool, o
 	if err != nil {
 		return nil, err
 	}
-	s := &Stream{streamEnd: streamEnd{endpoint: e, raw: raw}, ctx: ctx}
+	s := &Stream{streamEnd: streamEnd{endpoint: e, raw: raw, freed: make(chan struct{})}, ctx: ctx}
 	s.unfollow = context.AfterFunc(ctx, s.free)
 	return s, nil
 }
@@ -139,8 +139,13 @@ func (s *Stream) Responses() iter.Seq2[[]byte, error] {
 	}
 }
 
-// Finish says that there are no more requests. Without it, the handler never sees them end well.
+// Finish says that there are no more requests. Without it, the handler never sees them end well. Once the context has ended it
+// cancels the stream instead, since the requests may have stopped for that reason.
 func (s *Stream) Finish() {
+	// The goroutine that follows the context may not have run yet.
+	if ended(s.ctx) != nil {
+		s.Close()
+	}
 	s.use(func(raw *C.lb_stream) { C.lb_error_free(C.lb_stream_finish(raw)) })
 }
 

@@ -41,6 +41,8 @@ type streamEnd struct {
 	// life guards raw, which is nil once it has been freed. Nobody waits while holding it.
 	life sync.RWMutex
 	raw  *C.lb_stream
+	// freed ends a wait, since the library gives no token of a stream that has been freed.
+	freed chan struct{}
 
 	receiving, sending sync.Mutex
 	// end is what Receive has given after the last item. receiving guards it.
@@ -58,11 +60,13 @@ func (s *streamEnd) use(work func(raw *C.lb_stream)) {
 
 // free cancels the stream unless it has ended.
 func (s *streamEnd) free() {
-	s.use(func(raw *C.lb_stream) { C.lb_error_free(C.lb_stream_cancel(raw)) })
 	s.life.Lock()
 	defer s.life.Unlock()
-	C.lb_stream_free(s.raw)
-	s.raw = nil
+	if s.raw != nil {
+		C.lb_stream_free(s.raw)
+		s.raw = nil
+		close(s.freed)
+	}
 }
 
 // advance repeats an attempt until it makes progress, and gives what it has received. It holds no thread while it waits.
@@ -81,6 +85,8 @@ func (s *streamEnd) advance(attempt func(raw *C.lb_stream, token C.uint64_t) C.s
 			select {
 			case <-woken:
 				continue
+			case <-s.freed:
+				err = errStreamCancelled
 			case <-s.endpoint.open.Done():
 				err = errStreamClosed
 			}

@@ -41,7 +41,7 @@ func (s *ServedStream) Draining() <-chan struct{} { return s.endpoint.draining.D
 
 // serveStream accepts the next stream, runs its handler, and ends the stream however that ends.
 func (e *Endpoint) serveStream() {
-	ctx, s := newServedContext(), &ServedStream{streamEnd: streamEnd{endpoint: e}}
+	ctx, s := newServedContext(), &ServedStream{streamEnd: streamEnd{endpoint: e, freed: make(chan struct{})}}
 	defer ctx.cancel()
 	opening := new(C.lb_opening)
 	token, _ := e.submit(ctx.giveUp, func(token C.uint64_t) *C.lb_error {

@@ -161,6 +161,36 @@ func TestRequestsThatWereCutShortDoNotLookWhole(t *testing.T) {
 	matches(t, <-ends, ErrInterrupted)
 }
 
+// An unheardContext ends without waking anybody, as any context has until the goroutine that follows it runs.
+type unheardContext struct {
+	context.Context
+	hasEnded atomic.Bool
+}
+
+func (c *unheardContext) Err() error {
+	if c.hasEnded.Load() {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestRequestsThatAreFinishedAfterTheirContextHasEndedDoNotLookWhole(t *testing.T) {
+	ends := make(chan error)
+	client, _, peer := openStreams(t, func(_ context.Context, stream *ServedStream) error {
+		_ = stream.Send(nil)
+		_, err := stream.Receive()
+		ends <- err
+		return err
+	})
+	ctx := &unheardContext{Context: context.Background()}
+	stream := begun(ctx, t, client, peer)
+	ctx.hasEnded.Store(true)
+	stream.Finish()
+	matches(t, <-ends, ErrInterrupted)
+	_, err := stream.Receive()
+	matches(t, err, ErrOutcomeUnknown, ErrCancelled)
+}
+
 func TestAReaderThatStopsHoldsUpItsWriterUntilItLeaves(t *testing.T) {
 	var sent atomic.Int32
 	ends := make(chan error)

@@ -106,7 +106,7 @@ typedef enum {
 typedef enum {
   // An item has been received, or sent.
   LB_PROGRESS_ITEM = 1,
-  // Nothing has happened. lb_poll gives the token when it is worth trying again, unless a later try has replaced the token.
+  // Nothing has happened. lb_poll gives the token when it is worth trying again, unless a later try or lb_stream_free comes first.
   LB_PROGRESS_WAITING,
   // No more items come, or can be sent.
   LB_PROGRESS_ENDED,
@@ -451,7 +451,8 @@ lb_error *lb_stream_cancel(const lb_stream *stream);
 // has NULL until lb_stream_receive has found its stream open. NULL for NULL.
 const char *lb_stream_peer(const lb_stream *stream);
 
-// Cancels the stream unless it has ended, and frees it. No other thread may be using it. NULL is ignored.
+// Cancels the stream unless it has ended, and frees it. No other thread may be using it. An lb_poll that begins after this
+// gives none of the stream's tokens. NULL is ignored.
 void lb_stream_free(lb_stream *stream);
 
 // Opens a stream, and returns at once. Whether a server has taken it shows in lb_stream_receive. The call is copied, and may have
@@ -462,7 +463,7 @@ lb_error *lb_stream_open(const lb_endpoint *endpoint,
                          lb_stream **stream);
 
 // Gives the next stream that is served, which counts as executed from now on, and fills `opening`. NULL if there is none, or its
-// client has given up. lb_poll gives `token` if the stream is cut short before it is finished or failed, and otherwise never.
+// client has given up. lb_poll gives `token` if the stream is cut short before it is finished, failed or freed, and otherwise never.
 lb_stream *lb_stream_accept(const lb_endpoint *endpoint,
                             uint64_t token,
                             lb_opening *opening);

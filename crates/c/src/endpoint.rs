@@ -35,6 +35,8 @@ pub enum Event {
     },
     /// Its token is the position of its method.
     Call(Job),
+    /// It has the token, unless that has been withdrawn.
+    Stream(Arc<streams::Waiter>),
 }
 
 /// One UDP address that both calls and serves.
@@ -117,8 +119,9 @@ impl lb_endpoint {
         })
     }
 
-    /// `None` for a request whose caller has given up.
+    /// `None` for a request whose caller has given up, and for a stream's token that nobody awaits any more.
     fn complete(&self, token: u64, event: Option<Event>) -> Option<lb_completion> {
+        let token = if let Some(Event::Stream(waiter)) = &event { waiter.take_token()? } else { token };
         let Some(Event::Call(job)) = event else {
             return Some(lb_completion { token, request: ptr::null_mut(), job: None });
         };

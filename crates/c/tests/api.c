@@ -610,6 +610,41 @@ static void a_stream_outlasts_its_endpoint_and_one_that_was_not_accepted_was_not
     free_streams();
 }
 
+static void nothing_completes(lb_endpoint *endpoint) {
+    size_t count;
+    OK(lb_poll(endpoint, &(lb_completion){0}, 1, 50, &count));
+    assert(count == 0);
+}
+
+static void waits_to_receive(lb_stream *stream, uint64_t token) {
+    lb_progress progress;
+    OK(lb_stream_receive(stream, &(lb_bytes){0}, token, &progress));
+    assert(progress == LB_PROGRESS_WAITING);
+}
+
+static void a_token_comes_only_after_a_wait_and_never_after_its_stream_is_freed(void) {
+    serve_streams();
+    open_and_accept((lb_stream_options){.sends_later = true});
+    assert(sends(opened, (lb_bytes){"ping", 4}, 5) == LB_PROGRESS_ITEM);
+    receives(accepted, "ping");
+    waits_to_receive(accepted, 6);
+    OK(lb_stream_finish(opened));
+    nothing_completes(client);
+    // This try withdraws 6, which may be in the queue already.
+    receives(accepted, NULL);
+    nothing_completes(server);
+
+    waits_to_receive(opened, 7);
+    OK(lb_stream_cancel(opened));
+    lb_stream_free(opened);
+    nothing_completes(client);
+    // The stream is cut short, so 9 is due.
+    while (sends(accepted, (lb_bytes){0}, LB_BLOCK) == LB_PROGRESS_ITEM) usleep(1000);
+    usleep(50000);
+    lb_stream_free(accepted);
+    nothing_completes(server);
+}
+
 static void a_stream_refuses_what_it_cannot_use(void) {
     lb_progress progress;
     lb_bytes item = {"x", 1};
@@ -702,11 +737,15 @@ static void *serve_until_closed(void *endpoint) {
 // Which end closes first. With BOTH the caller is its own server.
 enum first { BOTH, CALLER, SERVER };
 
+static long rounds(void) {
+    const char *wanted = getenv("CLOSES");
+    return wanted ? strtol(wanted, NULL, 10) : 200;
+}
+
 static void close_amid_calls(enum first first) {
     enum { CALLS = 4, PART = LONG / CALLS };
     char *request = map('r'), *room = map(0);
-    const char *wanted = getenv("CLOSES");
-    for (long round = wanted ? strtol(wanted, NULL, 10) : 200; round > 0; round--) {
+    for (long round = rounds(); round > 0; round--) {
         lb_endpoint *endpoint = open_endpoint(), *serving = first == BOTH ? endpoint : open_endpoint();
         pthread_t thread;
         pthread_create(&thread, NULL, serve_until_closed, serving);
@@ -733,6 +772,59 @@ static void close_amid_calls(enum first first) {
 
 static void a_close_amid_short_and_long_calls_returns_every_buffer(void) {
     for (enum first first = BOTH; first <= SERVER; first++) close_amid_calls(first);
+}
+
+static void *send_until_ended(void *stream) {
+    static char item[1 << 20];
+    while (sends(stream, (lb_bytes){item, sizeof item}, LB_BLOCK) == LB_PROGRESS_ITEM) continue;
+    return NULL;
+}
+
+static void *receive_until_failed(void *stream) {
+    lb_error *error;
+    lb_progress progress;
+    while (!(error = lb_stream_receive(stream, &(lb_bytes){0}, LB_BLOCK, &progress))) assert(progress == LB_PROGRESS_ITEM);
+    lb_error_free(error);
+    return NULL;
+}
+
+// How far a stream has come when its endpoint closes.
+enum state { UNANSWERED, UNACCEPTED, ACCEPTED, DRAINING, STATES };
+
+// The endpoint is its own server. Each end has a thread that only sends or only receives.
+static void close_amid_a_stream(enum state state, void *(*wait)(void *), useconds_t after) {
+    lb_endpoint *endpoint;
+    OK(lb_open("127.0.0.1:0", &(lb_setting){"serve_stream", "work"}, 1, &endpoint));
+    lb_call each = {.peer = state == UNANSWERED ? "127.0.0.1:9" : lb_address(endpoint), .method = "work"};
+    lb_stream *ends[2] = {NULL, NULL};
+    OK(lb_stream_open(endpoint, &each, &(lb_stream_options){.sends_later = true}, &ends[0]));
+    if (state >= ACCEPTED) {
+        completes(endpoint, LB_STREAM_TOKEN);
+        ends[1] = lb_stream_accept(endpoint, 9, &opening);
+    }
+    if (state == DRAINING) OK(lb_drain(endpoint, 1));
+    pthread_t threads[2];
+    for (int i = 0; i < 2 && ends[i]; i++) pthread_create(&threads[i], NULL, wait, ends[i]);
+    usleep(after);
+    lb_close(endpoint);
+    // A hang ends the program.
+    signal(SIGALRM, SIG_DFL);
+    alarm(PATIENCE_MS / 1000);
+    for (int i = 0; i < 2 && ends[i]; i++) {
+        pthread_join(threads[i], NULL);
+        lb_stream_free(ends[i]);
+    }
+    lb_free(endpoint);
+    alarm(0);
+}
+
+static void a_close_amid_a_stream_in_any_state_ends_every_wait_at_both_ends(void) {
+    for (long round = rounds() / 8; round >= 0; round--) {
+        for (enum state state = UNANSWERED; state < STATES; state++) {
+            close_amid_a_stream(state, send_until_ended, round % 25 * 300);
+            close_amid_a_stream(state, receive_until_failed, round % 25 * 300);
+        }
+    }
 }
 
 static void submit_ping(void *result) {
@@ -796,10 +888,12 @@ int main(void) {
         a_stream_that_either_end_lets_go_never_looks_whole,
         a_drain_with_a_timeout_cuts_the_streams_that_are_left,
         a_stream_outlasts_its_endpoint_and_one_that_was_not_accepted_was_not_executed,
+        a_token_comes_only_after_a_wait_and_never_after_its_stream_is_freed,
         a_stream_refuses_what_it_cannot_use,
         a_grpc_call_carries_headers_and_messages_and_its_cancellation,
         freeing_an_endpoint_ends_its_grpc_calls_and_spares_their_requests,
         a_close_amid_short_and_long_calls_returns_every_buffer,
+        a_close_amid_a_stream_in_any_state_ends_every_wait_at_both_ends,
     };
     for (size_t i = 0; i < sizeof tests / sizeof *tests; i++) {
         server = open_endpoint();

@@ -7,7 +7,7 @@ use std::future::poll_fn;
 use std::mem::{self, MaybeUninit};
 use std::pin::pin;
 use std::ptr;
-use std::sync::{Mutex, OnceLock, Weak};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -19,10 +19,10 @@ use lanebreak_stream::{Receiver, Sender};
 use tokio::sync::oneshot;
 
 use super::serving::Viewed;
+use super::waiter::Waiter;
 use crate::arguments::{lb_bytes, required, text};
 use crate::endpoint::{Owner, Queue};
 use crate::error::{Result, guard, invalid, lb_error, lb_outcome};
-use crate::requests::Watch;
 use crate::{lock, tasks};
 
 /// In place of a token: block until there is progress.
@@ -34,7 +34,7 @@ pub const LB_BLOCK: u64 = 0;
 pub enum lb_progress {
     /// An item has been received, or sent.
     Item = 1,
-    /// Nothing has happened. lb_poll gives the token when it is worth trying again, unless a later try has replaced the token.
+    /// Nothing has happened. lb_poll gives the token when it is worth trying again, unless a later try or lb_stream_free comes first.
     Waiting,
     /// No more items come, or can be sent.
     Ended,
@@ -48,15 +48,37 @@ pub struct lb_stream {
     reading: Mutex<Reading>,
     /// `None` once no more may be sent.
     sender: Mutex<Option<Sender>>,
-    /// Those who wait to receive, and to send.
-    waiters: [AtomicWaker; 2],
+    receiving: Direction,
+    sending: Direction,
+    /// At a server, it has the token of lb_stream_accept.
+    cut_short: Arc<Waiter>,
     /// Only a server's end has this, and it is empty once the handler has ended.
     verdict: Option<Mutex<Option<Verdict>>>,
     _viewed: Option<Viewed>,
     peer: OnceLock<CString>,
     method: Method,
-    queue: Weak<Queue>,
     owner: Owner,
+}
+
+struct Direction {
+    waiter: Arc<Waiter>,
+    /// That of the latest try, for another thread that ends the stream.
+    waker: AtomicWaker,
+}
+
+impl Direction {
+    /// Polls once, or with LB_BLOCK until it is ready.
+    fn attempt<T>(&self, token: u64, mut poll: impl FnMut(&mut Context) -> Poll<T>) -> Poll<T> {
+        let poll = |context: &mut Context| {
+            self.waker.register(context.waker());
+            poll(context)
+        };
+        if token != LB_BLOCK {
+            return self.waiter.attempt(token, poll);
+        }
+        self.waiter.withdraw();
+        lanebreak::block_for(pin!(poll_fn(poll)), Duration::MAX).map_or(Poll::Pending, Poll::Ready)
+    }
 }
 
 pub enum Reading {
@@ -75,12 +97,25 @@ impl lb_stream {
         sender: Option<Sender>,
         served: Option<(Verdict, Viewed)>,
         method: Method,
-        queue: Weak<Queue>,
+        queue: &Arc<Queue>,
     ) -> Box<Self> {
         let (verdict, _viewed) = served.unzip();
         let (reading, sender, verdict) = (reading.into(), sender.into(), verdict.map(|it| Some(it).into()));
-        let (waiters, peer, owner) = (Default::default(), OnceLock::new(), Owner::this_process());
-        let this = Box::new(Self { reading, sender, waiters, verdict, _viewed, peer, method, queue, owner });
+        let [receiving, sending] =
+            [(); 2].map(|()| Direction { waiter: Waiter::new(queue), waker: AtomicWaker::new() });
+        let (cut_short, peer, owner) = (Waiter::new(queue), OnceLock::new(), Owner::this_process());
+        let this = Box::new(Self {
+            reading,
+            sender,
+            receiving,
+            sending,
+            cut_short,
+            verdict,
+            _viewed,
+            peer,
+            method,
+            owner,
+        });
         // This sends a client's first call.
         let _ = this.poll_open(&mut lock(&this.reading), &mut Context::from_waker(std::task::Waker::noop()));
         this
@@ -104,7 +139,6 @@ impl lb_stream {
     }
 
     fn poll_receive(&self, context: &mut Context) -> Poll<Result<Option<lb_bytes>>> {
-        self.waiters[0].register(context.waker());
         let mut reading = lock(&self.reading);
         ready!(self.poll_open(&mut reading, context));
         let next = match &mut *reading {
@@ -126,7 +160,6 @@ impl lb_stream {
 
     /// Returns whether the item was sent.
     fn poll_send(&self, item: &[u8], context: &mut Context) -> Poll<bool> {
-        self.waiters[1].register(context.waker());
         tasks::settle(|| {
             let Some(sender) = &mut *lock(&self.sender) else { return Poll::Ready(false) };
             let has_room = ready!(pin!(sender.ready()).poll(context)).is_ok();
@@ -134,13 +167,13 @@ impl lb_stream {
         })
     }
 
-    /// Polls once, or with LB_BLOCK until it is ready.
-    fn attempt<T>(&self, token: u64, mut poll: impl FnMut(&mut Context) -> Poll<T>) -> Poll<T> {
-        if token == LB_BLOCK {
-            return lanebreak::block_for(pin!(poll_fn(poll)), Duration::MAX)
-                .map_or(Poll::Pending, Poll::Ready);
-        }
-        poll(&mut Context::from_waker(&Watch::waker(self.queue.clone(), token)))
+    /// Has lb_poll give `token` if a stream that is served is cut short. Returns whether it has been already.
+    pub(super) fn watch(&self, token: u64) -> bool {
+        let mut verdict = self.verdict.as_ref().map(lock);
+        let verdict = verdict.as_deref_mut().and_then(Option::as_mut);
+        verdict.is_some_and(|verdict| {
+            self.cut_short.attempt(token, |context| verdict.poll_closed(context)).is_ready()
+        })
     }
 
     fn end_sending(&self, result: std::result::Result<(), HandlerError>) {
@@ -151,7 +184,7 @@ impl lb_stream {
                 None => sender.into_iter().filter(|_| result.is_ok()).for_each(Sender::finish),
             }
         });
-        self.waiters[1].wake();
+        self.sending.waker.wake();
     }
 
     fn cancel(&self) {
@@ -164,7 +197,15 @@ impl lb_stream {
         drop(reading);
         self.end_sending(Err("the handler gave no answer".into()));
         drop(before);
-        self.waiters[0].wake();
+        self.receiving.waker.wake();
+    }
+}
+
+impl Drop for lb_stream {
+    fn drop(&mut self) {
+        [&self.receiving.waiter, &self.sending.waiter, &self.cut_short]
+            .into_iter()
+            .for_each(|waiter| waiter.withdraw());
     }
 }
 
@@ -180,7 +221,7 @@ pub extern "C" fn lb_stream_receive(
     guard(|| {
         let progress = required(progress, "progress")?.write(lb_progress::Ended);
         let (item, this) = (required(item, "item")?.write(lb_bytes::of(&[])), lb_stream::checked(stream)?);
-        match this.attempt(token, |context| this.poll_receive(context))? {
+        match this.receiving.attempt(token, |context| this.poll_receive(context))? {
             Poll::Ready(Some(next)) => (*item, *progress) = (next, lb_progress::Item),
             Poll::Ready(None) => {}
             Poll::Pending => *progress = lb_progress::Waiting,
@@ -203,7 +244,7 @@ pub unsafe extern "C" fn lb_stream_send(
             (required(progress, "progress")?.write(lb_progress::Ended), lb_stream::checked(stream)?);
         // SAFETY: the caller's pointer is null or valid.
         let item = unsafe { item_of(&item) }?;
-        *progress = match this.attempt(token, |context| this.poll_send(item, context)) {
+        *progress = match this.sending.attempt(token, |context| this.poll_send(item, context)) {
             Poll::Ready(true) => lb_progress::Item,
             Poll::Ready(false) => lb_progress::Ended,
             Poll::Pending => lb_progress::Waiting,
@@ -256,7 +297,8 @@ pub extern "C" fn lb_stream_peer(stream: Option<&lb_stream>) -> *const c_char {
     stream.and_then(|stream| stream.peer.get()).map_or(ptr::null(), |peer| peer.as_ptr())
 }
 
-/// Cancels the stream unless it has ended, and frees it. No other thread may be using it. NULL is ignored.
+/// Cancels the stream unless it has ended, and frees it. No other thread may be using it. An lb_poll that begins after this
+/// gives none of the stream's tokens. NULL is ignored.
 #[unsafe(no_mangle)]
 pub extern "C" fn lb_stream_free(stream: Option<Box<lb_stream>>) {
     if let Some(stream) = stream {

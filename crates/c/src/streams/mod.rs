@@ -3,5 +3,7 @@
 mod ends;
 mod opening;
 mod serving;
+mod waiter;
 
 pub use self::serving::Serving;
+pub use self::waiter::Waiter;

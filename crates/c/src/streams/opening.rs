@@ -1,7 +1,6 @@
 //! A client opens a stream.
 
 use std::mem::MaybeUninit;
-use std::sync::Arc;
 use std::time::Duration;
 
 use lanebreak::{Bytes, Method};
@@ -69,8 +68,7 @@ pub unsafe extern "C" fn lb_stream_open(
             sender.write([Bytes::copy_from_slice(request)], Some(Bytes::new()));
         }
         let opening = Reading::Opening(Box::pin(async move { client.open(requests).await }));
-        let (sender, queue) = (Some(sender).filter(|_| sends_later), Arc::downgrade(&this.queue));
-        *place = Some(lb_stream::new(opening, sender, None, method, queue));
+        *place = Some(lb_stream::new(opening, sends_later.then_some(sender), None, method, &this.queue));
         Ok(())
     })
 }

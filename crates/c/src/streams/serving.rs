@@ -4,7 +4,6 @@ use std::collections::{HashMap, VecDeque};
 use std::ffi::{CString, c_char};
 use std::mem::MaybeUninit;
 use std::sync::{Arc, Mutex, Weak};
-use std::task::Context;
 use std::time::Instant;
 
 use lanebreak::{Bytes, HandlerError, Method};
@@ -15,7 +14,6 @@ use super::ends::{Reading, Verdict, lb_stream};
 use crate::arguments::{lb_bytes, required};
 use crate::endpoint::{Event, Queue, lb_endpoint};
 use crate::error::guard;
-use crate::requests::Watch;
 use crate::{lock, tasks};
 
 /// With the setting "serve_stream", lb_poll gives this token once for each stream that lb_stream_accept has.
@@ -78,14 +76,10 @@ impl Serving {
 
     fn accept(&self, queue: &Arc<Queue>, token: u64) -> Option<(Box<lb_stream>, lb_opening)> {
         let next = lock(&self.waiting).pop_front();
-        let (Exchange { access, method, metadata, deadline, requests, responses, client, .. }, mut verdict) =
+        let (Exchange { access, method, metadata, deadline, requests, responses, client, .. }, verdict) =
             take(next?)?;
         let time_left = deadline.map(|at| at.saturating_duration_since(Instant::now()));
-        let watch = Watch::waker(Arc::downgrade(queue), token);
-        if client.is_lost()
-            || time_left.is_some_and(|left| left.is_zero())
-            || verdict.poll_closed(&mut Context::from_waker(&watch)).is_ready()
-        {
+        if client.is_lost() || time_left.is_some_and(|left| left.is_zero()) {
             let _ = tasks::settle(|| verdict.send(Err(NotStarted::Overloaded.into())));
             return None;
         }
@@ -100,7 +94,8 @@ impl Serving {
             time_left_us: time_left.map_or(0, |left| left.as_micros() as u64 + 1),
         };
         let (reading, served) = (Reading::Open(requests, Bytes::new()), Some((verdict, (texts, metadata))));
-        Some((lb_stream::new(reading, Some(responses), served, method, Arc::downgrade(queue)), opening))
+        let stream = lb_stream::new(reading, Some(responses), served, method, queue);
+        (!stream.watch(token)).then_some((stream, opening))
     }
 }
 
@@ -109,7 +104,7 @@ fn take(offer: Weak<Offer>) -> Option<(Exchange, Verdict)> {
 }
 
 /// Gives the next stream that is served, which counts as executed from now on, and fills `opening`. NULL if there is none, or its
-/// client has given up. lb_poll gives `token` if the stream is cut short before it is finished or failed, and otherwise never.
+/// client has given up. lb_poll gives `token` if the stream is cut short before it is finished, failed or freed, and otherwise never.
 #[unsafe(no_mangle)]
 pub extern "C" fn lb_stream_accept(
     endpoint: Option<&lb_endpoint>,
