@@ -23,7 +23,7 @@ T = TypeVar("T")
 Items: TypeAlias = "Generator[Message | None, None, None]"
 AsyncItems: TypeAlias = "AsyncGenerator[Message | None, None]"
 
-# After this many items, the loop's other work gets a turn.
+# After this many items, other tasks or greenlets get a turn.
 _ITEMS_PER_TURN = 64
 # The loop keeps only weak references to its tasks.
 _tasks: "set[asyncio.Task[None]]" = set()
@@ -74,8 +74,9 @@ def _pour(method: Method, handler: Callable[[Request], Any], taken: Taken) -> No
     request, outlet = started
     try:
         with _closing(handler(request)) as items:
-            for item in items:
-                if not (_write_on_thread(outlet, item) or outlet.ready().result()):
+            for count, item in enumerate(items, 1):
+                goes_on = _write_on_thread(outlet, item) and count % _ITEMS_PER_TURN != 0
+                if not (goes_on or outlet.ready().result()):
                     return
         outlet.finish()
     except BaseException as error:

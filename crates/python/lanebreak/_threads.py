@@ -10,11 +10,12 @@ import threading
 from collections.abc import Callable
 from functools import partial
 from importlib import import_module
+from time import monotonic
 from typing import Any
 
 from . import _native
 from ._log import INTERRUPTS
-from ._reactor import Completions
+from ._reactor import TURN_SECONDS, Completions
 from .errors import ForkError
 
 
@@ -48,6 +49,7 @@ class Hub(Completions):
         super().__init__()
         self._spawn, self._semaphore, self._wait_read = spawn, semaphore, wait_read
         self._turns: dict[int, Any] = collections.defaultdict(semaphore)
+        self._turn_ends_at = 0.0
         _native.Operation.adopt_hub(self)
         self.start(self._drain_for_ever)
 
@@ -57,8 +59,9 @@ class Hub(Completions):
     def wait(self, operation: "_native.Operation[None]", seconds: float | None) -> None:
         token, ended = self.token(), self._semaphore(0)
         try:
-            if not self.submit(token, operation, ended.release):
+            if not self.submit(token, operation, ended.release) or monotonic() > self._turn_ends_at:
                 ended.acquire(timeout=seconds)
+                self._turn_ends_at = monotonic() + TURN_SECONDS
         finally:
             self.forget(token)
 

@@ -14,7 +14,9 @@ from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapProp
 
 import lanebreak
 
+from ._asyncio import Each
 from ._lending import TakingMessages
+from ._native import Source
 
 __all__ = ["AsyncEndpoint", "Endpoint"]
 
@@ -30,6 +32,7 @@ class _Span:
     def __init__(self, name: object, kind: trace.SpanKind, parent: context.Context | None = None) -> None:
         attributes = {"rpc.system": "lanebreak", "rpc.method": str(name)}
         self.span = _TRACER.start_span(str(name), parent, kind, attributes)
+        self._is_handlers = kind is trace.SpanKind.SERVER
 
     def end(self, result: object = None) -> None:
         if not self.span.is_recording():
@@ -41,7 +44,9 @@ class _Span:
     __del__ = end
 
     def note(self, result: object) -> None:
-        """An iterator's end and a cancellation are no errors."""
+        """An iterator's end and a cancellation are no errors. `arrivals` gives a call's beside its index."""
+        if isinstance(result, tuple) and result:
+            result = result[-1]
         if isinstance(result, Exception) and not isinstance(result, StopIteration | StopAsyncIteration):
             self.span.set_attribute("error.type", type(result).__name__)
             self.span.set_status(trace.StatusCode.ERROR, str(result))
@@ -63,11 +68,14 @@ class _Span:
     def _follow(self, result: Any) -> Any:
         if isinstance(result, Awaitable):
             return self._finish(result)
-        if isinstance(result, AsyncIterator):
-            return _AsyncItems(self, result)
-        if isinstance(result, Iterator):
-            return _Items(self, result)
-        self.end(result)
+        if not isinstance(result, Iterator | AsyncIterator):
+            self.end(result)
+        elif self._is_handlers:
+            return (_AsyncItems if isinstance(result, AsyncIterator) else _Items)(self, result)
+        else:
+            # A caller may read on after an interrupt, so no wrapper may come between it and its items.
+            source = result._source if isinstance(result, Each) else cast("Source[Any]", result)
+            source.observe(self.note, self.end)
         return result
 
     async def _finish(self, work: Awaitable[Any]) -> Any:
@@ -77,24 +85,16 @@ class _Span:
 
 
 class _Followed:
-    """An iterator's stand-in. It is no generator, since one that has raised looks complete."""
+    """Stands for a handler's iterator. It is no generator, since one that has raised looks complete."""
 
     def __init__(self, span: _Span, items: Any) -> None:
         self._span, self._items = span, items
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._items, name)
-
-    def _note(self, item: Any) -> Any:
-        # `arrivals` gives each call's error beside its index.
-        self._span.note(item[-1] if isinstance(item, tuple) and item else None)
-        return item
 
 
 class _Items(_Followed, Iterator[Any]):
     def __next__(self) -> Any:
         with self._span.ending_if_raised():
-            return self._note(next(self._items))
+            return next(self._items)
 
     def close(self) -> None:
         with self._span.ending_if_raised():
@@ -106,7 +106,7 @@ class _Items(_Followed, Iterator[Any]):
 class _AsyncItems(_Followed, AsyncIterator[Any]):
     async def __anext__(self) -> Any:
         with self._span.ending_if_raised():
-            return self._note(await anext(self._items))
+            return await anext(self._items)
 
     async def aclose(self) -> None:
         with self._span.ending_if_raised():

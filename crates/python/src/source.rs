@@ -39,6 +39,8 @@ struct State {
     is_cut: bool,
     /// A thread has one here for as long as it has a [`Reading`].
     reader: Option<Waker>,
+    /// It is called when the source is first closed.
+    on_close: Option<Py<PyAny>>,
 }
 
 impl Source {
@@ -53,8 +55,8 @@ impl Source {
             Box::new(move |py: Python<'_>| convert(py, item)) as Outcome
         });
         let loans = Arc::new(Operation::new(loans, async {}, nothing));
-        let state =
-            State { items: Some(items.boxed()), loans, is_complete: false, is_cut: false, reader: None };
+        let items = Some(items.boxed());
+        let state = State { items, loans, is_complete: false, is_cut: false, reader: None, on_close: None };
         Self(ThisProcess::new(Arc::new(state.into())), None)
     }
 
@@ -89,14 +91,34 @@ impl Source {
         shielded(py, || outcome(py)).inspect_err(|_| lock(state).is_cut = true)
     }
 
+    /// Has `on_result` called with each item or error, and `on_close` at the end. `on_result` runs as a part of the wait, so an
+    /// exception in it cuts the source short. In a wrapper it would lose an item in silence.
+    fn observe(&self, on_result: Py<PyAny>, on_close: Py<PyAny>) -> PyResult<()> {
+        let (mut state, on_result) = (lock(self.0.get()?), Arc::new(on_result));
+        let observed = move |outcome: Outcome| -> Outcome {
+            let on_result = on_result.clone();
+            Box::new(move |py| {
+                let result = outcome(py);
+                let shown =
+                    result.as_ref().map_or_else(|error| error.value(py).as_any(), |item| item.bind(py));
+                on_result.call1(py, (shown,)).and(result)
+            })
+        };
+        (state.items, state.on_close) =
+            (state.items.take().map(|items| items.map(observed).boxed()), Some(on_close));
+        Ok(())
+    }
+
     /// Cancels whatever is left, and waits for the lanes to let go of its buffers, even if another thread came first.
     fn close(&self, py: Python<'_>) -> PyResult<()> {
         let mut state = lock(self.0.get()?);
         let (items, loans, reader) = (state.items.take(), state.loans.clone(), state.reader.clone());
+        let on_close = state.on_close.take();
         drop(state);
         reader.into_iter().for_each(Waker::wake);
         drop(items);
-        loans.outwait(py)
+        loans.outwait(py)?;
+        on_close.map_or(Ok(()), |on_close| shielded(py, move || on_close.call0(py).map(drop)))
     }
 
     fn __iter__(this: Py<Self>) -> Py<Self> {

@@ -3,7 +3,7 @@
 import os
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 
 import pytest
@@ -58,3 +58,32 @@ def test_a_close_amid_short_and_long_calls_ends_them_all(first: str) -> None:
         for each in [begin(caller.close), *calls]:
             each.result(60)
         begin(server.close).result(60)
+
+
+def read_until_failed(items: Iterator[memoryview]) -> None:
+    with pytest.raises(errors.CallError):
+        for _ in items:
+            pass
+
+
+@pytest.mark.parametrize("state", ["unanswered", "opening", "open", "draining"])
+def test_a_close_amid_a_stream_in_any_state_ends_every_wait_at_both_ends(state: str) -> None:
+    def flood(_: lanebreak.Request) -> Iterator[bytes]:
+        try:
+            while True:
+                yield REQUESTS[1]
+        finally:
+            stopped.release()
+
+    stopped = threading.Semaphore(0)
+    for round in range(ROUNDS // 4 + 1):
+        endpoint = lanebreak.Endpoint("127.0.0.1:0", {"flood": flood}, handler_threads=1)
+        peer = "127.0.0.1:9" if state == "unanswered" else endpoint.address
+        streams = read, unread = endpoint.stream(peer, "flood"), endpoint.stream(peer, "flood")
+        begun = [next(items) for items in streams if state in ["open", "draining"]]
+        waits = [begin(read_until_failed, read), *([begin(endpoint.drain)] if state == "draining" else [])]
+        time.sleep(round % 25 * 0.0003)
+        for each in [begin(endpoint.close), *waits]:
+            each.result(60)
+        begin(read_until_failed, unread).result(60)
+        assert all(stopped.acquire(timeout=60) for _ in begun)

@@ -71,6 +71,35 @@ def test_streams_steps_and_transfers_work(run):
     """)
 
 
+def test_a_reader_that_always_has_an_item_and_a_writer_that_always_has_room_give_way(run):
+    run("""
+        from itertools import count
+        turns, seen_by_writer = 0, set()
+        def take_turns():
+            global turns
+            for turns in count():
+                time.sleep(0.0001)
+        def work(seconds):
+            until = time.monotonic() + seconds
+            while time.monotonic() < until:
+                pass
+        def burst(_):
+            for _ in range(640):
+                work(0.0001)
+                seen_by_writer.add(turns)
+                yield b""
+        threading.Thread(target=take_turns, daemon=True).start()
+        with lanebreak.Endpoint("127.0.0.1:0", {"burst": burst}) as it:
+            items, seen_by_reader = it.stream(it.address, "burst"), set()
+            next(items)
+            time.sleep(0.3)
+            for _ in items:
+                work(0.0001)
+                seen_by_reader.add(turns)
+        assert len(seen_by_writer) > 3 and len(seen_by_reader) > 3, (seen_by_writer, seen_by_reader)
+    """)
+
+
 def test_returns_reports_and_the_log_reach_greenlets(run, monkeypatch):
     monkeypatch.delenv("LANEBREAK_LOG")
     run("""

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import inspect
+import itertools
+import sys
 import time
 
 import pytest
@@ -124,6 +126,51 @@ def test_a_stream_that_is_closed_or_dropped_ends_its_spans(endpoint, closes):
     next(streams[0])
     streams[0].close() if closes else streams.clear()
     assert_traced("endless", "endless [endless]")
+
+
+# Python ignores an interrupt that lands in a finalizer.
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.parametrize("kind", ["stream", "arrivals"])
+@pytest.mark.parametrize("awaits", [False, True])
+def test_items_never_look_complete_with_one_missing_wherever_their_reading_is_interrupted(
+    endpoint, kind, awaits
+):
+    def interrupt(frame, event, _):
+        nonlocal places_left
+        if event in ["call", "c_return"] and frame.f_code.co_filename == otel.__file__:
+            places_left -= 1
+            if places_left < 0:
+                raise InterruptedError
+
+    async def read(items, into, profile=None):
+        sys.setprofile(profile)
+        try:
+            if awaits:
+                async for item in items:
+                    into.append(item)
+            else:
+                into.extend(items)
+        finally:
+            sys.setprofile(None)
+
+    async def attempt():
+        async with otel.AsyncEndpoint("127.0.0.1:0", key=KEY) as awaiting:
+            start, got = getattr(awaiting if awaits else endpoint, kind), []
+            items = start(peer, "tokens") if kind == "stream" else start([(peer, "get", b"")] * 2)
+            with contextlib.suppress(InterruptedError):
+                await read(items, got, interrupt)
+            with contextlib.suppress(errors.CutShort):
+                await read(items, got)
+                assert len(got) == 2
+
+    with lanebreak.Endpoint("127.0.0.1:0", {"tokens": tokens, "get": get}, key=KEY) as server:
+        peer = server.address
+        for place in itertools.count():
+            places_left = place
+            asyncio.run(attempt())
+            if places_left >= 0:
+                break
+    assert place > 0
 
 
 @pytest.mark.parametrize("metadata", [b"tenant=7", b"\xff\x00\n", b""])

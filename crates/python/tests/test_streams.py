@@ -117,6 +117,30 @@ def test_tasks_stream_side_by_side_and_cancelling_one_cancels_its_handler(client
     asyncio.run(main())
 
 
+@pytest.mark.parametrize("method", ["stream", "arrivals"])
+def test_a_task_that_always_has_an_item_gives_way_to_its_loop(client, method):
+    def burst(_):
+        yield from [b"item"] * 20
+
+    async def main():
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0") as endpoint:
+            calls = [(client.address, "one", b"")] * 20
+            items = (
+                endpoint.stream(client.address, "burst") if method == "stream" else endpoint.arrivals(calls)
+            )
+            await anext(items)
+            await asyncio.sleep(0.2)
+            turns = []
+            async for _ in items:
+                asyncio.get_running_loop().call_soon(turns.append, None)
+                time.sleep(0.002)
+            assert len(turns) == 19
+
+    client.handle("burst", burst)
+    client.handle("one", lambda _: b"item")
+    asyncio.run(main())
+
+
 def test_a_server_that_is_killed_and_restarted_never_continues_or_repeats_a_stream(client, either_peer):
     items = client.stream(either_peer.address, "numbers", b"10000")
     expect(items, range(1_000))
