@@ -1,5 +1,6 @@
 //! Members from SRV records, and how the application hears of their changes.
 
+use std::net::UdpSocket;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -37,6 +38,60 @@ fn several_workers_of_one_host_are_members_and_each_change_is_told() {
 
         names.set("_w._udp.example", Reply::Servers(vec![(0, ".", 0)]));
         assert_eq!(next_within(&mut changes, 30).unwrap(), ["pod.example.:7404"]);
+    });
+}
+
+#[test]
+fn a_short_name_does_not_pass_to_a_later_search_domain_when_its_records_go() {
+    in_own_network(|| {
+        let names = NameServer::start(1);
+        names.settings.write("nameserver 127.0.0.1\nsearch team.test shared.test\noptions ndots:5");
+        names.list([]);
+        let ours = Reply::Servers(vec![(0, "ours.example.", 7400)]);
+        names.set("_w._udp.team.test", ours.clone());
+        names.set("_w._udp.shared.test", Reply::Servers(vec![(0, "theirs.example.", 7400)]));
+        names.set("_other._udp.team.test", Reply::Servers(vec![(0, "other.example.", 7400)]));
+        let service = Service::srv("_w._udp, _other._udp").unwrap();
+        let mut changes = service.changes();
+        assert_eq!(next_within(&mut changes, 0).unwrap(), ["other.example.:7400", "ours.example.:7400"]);
+
+        for code in [ResponseCode::NXDomain, ResponseCode::NoError] {
+            names.set("_w._udp.team.test", Reply::Code(code));
+            assert_eq!(next_within(&mut changes, 30).unwrap(), ["other.example.:7400"], "{code}");
+            names.set("_w._udp.team.test", ours.clone());
+            assert_eq!(next_within(&mut changes, 30).unwrap(), ["other.example.:7400", "ours.example.:7400"]);
+        }
+    });
+}
+
+#[test]
+fn a_second_name_server_is_asked_only_if_the_first_fails() {
+    in_own_network(|| {
+        let (names, silent) = (NameServer::start(1), UdpSocket::bind("127.0.0.2:53").unwrap());
+        silent.set_nonblocking(true).unwrap();
+        names.set("_w._udp.example", Reply::Servers(vec![(0, "pod.example.", 7400)]));
+        names.set("pod.example", Reply::host(2));
+        let first_members = || {
+            let service = Service::srv("_w._udp.example.").unwrap();
+            let mut changes = service.changes();
+            std::iter::from_fn(|| next_within(&mut changes, 30)).find(|members| !members.is_empty())
+        };
+
+        names.settings.write("nameserver 127.0.0.1\nnameserver 127.0.0.2");
+        assert_eq!(first_members().unwrap(), ["pod.example.:7400"]);
+        assert!(silent.recv(&mut [0; 512]).is_err(), "the second name server was asked");
+
+        names.settings.write("nameserver 127.0.0.2\nnameserver 127.0.0.1\noptions timeout:1");
+        assert_eq!(first_members().unwrap(), ["pod.example.:7400"]);
+    });
+}
+
+#[test]
+fn a_record_that_nobody_can_call_hides_no_other() {
+    in_own_network(|| {
+        let records = vec![(0, "pod.example.", 0), (0, "10.0.0.1.", 7400), (1, "pod.example.", 7400)];
+        NameServer::start(1).set("_w._udp.example", Reply::Servers(records));
+        assert_eq!(*Service::srv("_w._udp.example.").unwrap().members(), ["pod.example.:7400"]);
     });
 }
 

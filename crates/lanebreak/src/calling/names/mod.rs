@@ -11,7 +11,7 @@ mod lookups;
 mod name;
 mod reachable;
 mod resolver;
-pub(crate) mod search_list;
+mod search_list;
 mod second_try;
 
 use std::collections::HashMap;
@@ -26,6 +26,8 @@ pub(crate) use self::lookups::MAX_LOOKUPS;
 pub(crate) use self::name::Name;
 use self::reachable::too_slow;
 pub(crate) use self::resolver::{NoAddress, Resolver};
+#[cfg(feature = "dns")]
+pub(crate) use self::search_list::Search;
 pub(crate) use self::second_try::SecondTry;
 use crate::CallError;
 use crate::base::error::unresolved;

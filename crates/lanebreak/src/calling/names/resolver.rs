@@ -1,20 +1,20 @@
 //! Asks the system's resolver. Every name is looked up here, whether a call, a list or `dns:` gives it.
 //!
-//! The C library tries a short name in each search domain, and goes on to the next when one fails. What must stay true: a name
-//! that has been found in one domain never passes to a later one, whose servers are others.
+//! The C library tries a short name in each search domain, and goes on to the next when one fails. So its answer counts only if
+//! it is from a domain that the name's [`Search`] allows.
 
 use std::net::{IpAddr, SocketAddr};
 
 use dns_lookup::{AddrFamily, AddrInfoHints, LookupErrorKind, SockType};
 
-use super::search_list;
+use super::search_list::{self, Search};
 
 /// Looks up one name, again and again.
 #[derive(Clone, Default)]
 pub(crate) struct Resolver {
     /// That of the last answer. While it stays the same, so does the name's meaning.
     canonical: Option<String>,
-    full_name: Option<String>,
+    search: Search,
     had_ipv4: bool,
 }
 
@@ -52,18 +52,17 @@ impl Resolver {
     /// The name with its search domain and its last dot, if DNS gave the last answer.
     #[cfg(feature = "dns")]
     pub fn full_name(&self) -> Option<&str> {
-        self.full_name.as_deref()
+        self.search.found_as.as_deref()
     }
 
     /// Takes `news` of what `host` means, unless the C library has passed over its domain for that.
     fn keep_to_domain(&mut self, host: &str, news: Result<Answer, NoAddress>) -> Result<Answer, NoAddress> {
-        let full_names = search_list::full_names(host);
-        let ours = full_names.iter().position(|name| Some(name) == self.full_name.as_ref());
-        let theirs = news.as_ref().ok().and_then(|answer| answer.place_among(&full_names));
-        if let Some(ours) = ours.filter(|&ours| theirs.is_none_or(|theirs| theirs > ours)) {
-            return self.ask(&full_names[ours]);
+        let candidates = self.search.candidates(host);
+        let place = news.as_ref().ok().and_then(|answer| answer.place_among(&candidates));
+        match (&self.search.found_as, place) {
+            (Some(found_as), None) if candidates.contains(found_as) => self.ask(found_as),
+            _ => news.inspect(|_| self.search.found_as = place.map(|place| candidates[place].clone())),
         }
-        news.inspect(|_| self.full_name = theirs.map(|place| full_names[place].clone()))
     }
 
     /// The C library asks for each family apart, and hides that one question has failed if the other is answered.

@@ -1,9 +1,29 @@
-//! The names that the C library asks DNS for, when it is given a host's name. No address comes from here.
+//! The full names for which a short name may stand. No address comes from here.
+//!
+//! What must stay true: a name that has been found in one search domain never passes to a later one, whose servers are others.
 
 use std::{env, fs};
 
-/// Each is [`absolute`], and they are in the order in which they are tried. There are none for a host in `/etc/hosts`.
-pub(crate) fn full_names(host: &str) -> Vec<String> {
+/// The search for one name, of a host or of SRV records, through all of its lookups.
+#[derive(Clone, Default)]
+pub(crate) struct Search {
+    /// The full name for which DNS gave the last answer.
+    pub found_as: Option<String>,
+}
+
+impl Search {
+    /// The full names whose answers count, in the order in which to ask. The last is `found_as`, if the search list still has that.
+    pub fn candidates(&self, name: &str) -> Vec<String> {
+        let mut names = full_names(name);
+        if let Some(last) = names.iter().position(|name| Some(name) == self.found_as.as_ref()) {
+            names.truncate(last + 1);
+        }
+        names
+    }
+}
+
+/// The [`absolute`] names that the C library asks DNS for, in its order. There are none for a host in `/etc/hosts`.
+fn full_names(host: &str) -> Vec<String> {
     if is_in_hosts_file(host) {
         return Vec::new();
     }

@@ -1,15 +1,21 @@
 //! Members from SRV records, each of which names a host and a port. The hosts are then looked up as those of any list are.
 
-use std::sync::mpsc;
+use std::sync::{Once, mpsc};
 use std::time::{Duration, Instant};
 
 use hickory_resolver::TokioResolver;
+use hickory_resolver::config::ResolverConfig;
+use hickory_resolver::lookup::Lookup;
+use hickory_resolver::net::NetError;
+use hickory_resolver::net::runtime::TokioRuntimeProvider;
+use hickory_resolver::proto::rr::rdata::SRV;
 use hickory_resolver::proto::rr::{Name, RData};
+use hickory_resolver::system_conf::read_system_conf;
 use lanebreak_proto::MAX_TIMEOUT;
 
 use super::dns::{MIN_INTERVAL, TTL_BOUNDS};
 use super::{Service, ServiceError, list};
-use crate::calling::names::search_list::full_names;
+use crate::calling::names::Search;
 
 /// Returns after the first answer, or [`MAX_TIMEOUT`].
 pub(super) fn follow(service: &Service, names: &str) -> Result<(), ServiceError> {
@@ -18,17 +24,17 @@ pub(super) fn follow(service: &Service, names: &str) -> Result<(), ServiceError>
         let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
         let parsed = Name::from_ascii(name).ok().filter(|parsed| is_plain && parsed.num_labels() > 0);
         parsed
-            .map(|_| name.to_owned())
+            .map(|_| (name.to_owned(), Search::default()))
             .ok_or_else(|| ServiceError::SrvName(name.chars().take(Name::MAX_LENGTH).collect()))
     };
-    let names = names.split(',').map(str::trim).map(parse).collect::<Result<Vec<_>, _>>()?;
+    let mut names = names.split(',').map(str::trim).map(parse).collect::<Result<Vec<_>, _>>()?;
     service.write().complaint = Some("the name server has not answered yet".into());
     let ((answered, first_answer), mut not_before) = (mpsc::channel(), Instant::now());
     let refresh = move |service: &Service| {
         if let Some(wait) = not_before.checked_duration_since(Instant::now()) {
             return wait;
         }
-        let found = look_up(&names);
+        let found = look_up(&mut names);
         not_before = Instant::now() + MIN_INTERVAL;
         let rest = found.as_ref().map_or(Duration::ZERO, |(_, expires_at)| *expires_at - Instant::now());
         service.hear(
@@ -44,24 +50,26 @@ pub(super) fn follow(service: &Service, names: &str) -> Result<(), ServiceError>
 }
 
 /// The members, and until when that holds. A name without records adds none, but a failure leaves the whole list unknown.
-fn look_up(names: &[String]) -> Result<(Vec<String>, Instant), String> {
+fn look_up(names: &mut [(String, Search)]) -> Result<(Vec<String>, Instant), String> {
     let failed = |error: &dyn std::fmt::Display| {
         format!("the lookup failed ({error}); check the name servers in /etc/resolv.conf")
     };
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(|it| failed(&it))?;
     runtime.block_on(async {
-        // A new resolver reads /etc/resolv.conf anew, and has cached nothing.
-        let resolver = TokioResolver::builder_tokio().and_then(|it| it.build()).map_err(|it| failed(&it))?;
+        let name_servers = name_servers().map_err(|it| failed(&it))?;
         let (mut members, mut expires_at) = (Vec::new(), Instant::now() + TTL_BOUNDS.1);
-        for name in names {
+        for (name, search) in names {
             // The resolver's own search would pass over a domain that fails, and then report that there are no records.
             let mut found = None;
-            for full_name in full_names(name) {
-                match resolver.srv_lookup(Name::from_ascii(full_name).map_err(|it| failed(&it))?).await {
+            for full_name in search.candidates(name) {
+                match ask_in_turn(&name_servers, Name::from_ascii(&full_name).map_err(|it| failed(&it))?)
+                    .await
+                {
                     Err(error) if error.is_no_records_found() => continue,
                     answer => found = Some(answer.map_err(|it| failed(&it))?),
                 }
+                search.found_as = Some(full_name);
                 break;
             }
             let Some(found) = found else {
@@ -70,15 +78,54 @@ fn look_up(names: &[String]) -> Result<(Vec<String>, Instant), String> {
             };
             expires_at = expires_at.min(found.valid_until());
             let records = found.answers().iter().filter_map(|record| match &record.data {
-                // The root as a target says that there is no such service (RFC 2782).
-                RData::SRV(record) if !record.target.is_root() => Some(record),
+                RData::SRV(record) => Some((record.priority, member_of(record)?)),
                 _ => None,
             });
-            let best = records.clone().map(|record| record.priority).min();
-            let preferred = records.filter(|record| Some(record.priority) == best);
-            members
-                .extend(preferred.map(|it| format!("{}:{}", it.target.to_lowercase().to_ascii(), it.port)));
+            let records = Vec::from_iter(records);
+            let best = records.iter().map(|(priority, _)| *priority).min();
+            let preferred = records.into_iter().filter(|(priority, _)| Some(*priority) == best);
+            members.extend(preferred.map(|(_, member)| member));
         }
         Ok((members, expires_at))
     })
+}
+
+/// A resolver for each name server that /etc/resolv.conf has now. One resolver for all would believe whichever answers first.
+fn name_servers() -> Result<Vec<TokioResolver>, NetError> {
+    let (config, mut options) = read_system_conf()?;
+    // A failure goes on to the next name server, or to the next lookup.
+    options.attempts = 0;
+    let resolver = |server| {
+        let config = ResolverConfig::from_parts(None, Vec::new(), vec![server]);
+        let builder = TokioResolver::builder_with_config(config, TokioRuntimeProvider::default());
+        builder.with_options(options.clone()).build()
+    };
+    config.name_servers().iter().cloned().map(resolver).collect()
+}
+
+/// The word of the first name server that does not fail, as in the C library.
+async fn ask_in_turn(name_servers: &[TokioResolver], name: Name) -> Result<Lookup, NetError> {
+    let mut failure = NetError::NoConnections;
+    for name_server in name_servers {
+        match name_server.srv_lookup(name.clone()).await {
+            Err(error) if !error.is_no_records_found() => failure = error,
+            answer => return answer,
+        }
+    }
+    Err(failure)
+}
+
+/// A record that nobody can call gives no member, and does not hide the others.
+fn member_of(record: &SRV) -> Option<String> {
+    // The root as a target says that there is no such service (RFC 2782).
+    if record.target.is_root() {
+        return None;
+    }
+    let member = format!("{}:{}", record.target.to_lowercase().to_ascii(), record.port);
+    if let Err(error) = list::host_and_port(&member) {
+        static LOGGED: Once = Once::new();
+        LOGGED.call_once(|| tracing::warn!("an SRV record is left out: {error}"));
+        return None;
+    }
+    Some(member)
 }
