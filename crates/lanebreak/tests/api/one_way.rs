@@ -1,10 +1,11 @@
 //! When a one-way message succeeds (rule M4).
 
+use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
-use lanebreak::{Bytes, Endpoint, Handler, Job};
-use lanebreak_test_support::expect_failure;
+use lanebreak::{Bytes, Endpoint, Handler, Job, Outcome};
+use lanebreak_test_support::{expect_failure, in_own_process};
 
 use crate::{bind, builder, echo_builder};
 
@@ -25,6 +26,44 @@ fn a_message_does_not_succeed_while_it_is_on_its_way_into_its_handler() {
     let _started = job.start().unwrap();
     sent.wait().unwrap();
     assert!(began.elapsed() >= START_TIME, "it succeeded after {:?}", began.elapsed());
+}
+
+#[test]
+fn a_message_whose_time_is_too_short_to_show_its_start_does_not_succeed() {
+    let ((server, jobs), client) = (binding(), bind(builder()));
+    client.call(server.address(), "echo", "").wait().unwrap();
+    // A stall can keep a message from starting in time, and then it shows nothing.
+    let was_started = |_| {
+        let sent = client.with_timeout(START_TIME / 2).send(server.address(), "note", "");
+        let started = jobs.recv_timeout(START_TIME).ok().and_then(Job::start);
+        let began = Instant::now();
+        match sent.wait() {
+            Ok(()) => assert!(began.elapsed() >= START_TIME, "it succeeded after {:?}", began.elapsed()),
+            Err(error) if started.is_some() => assert_eq!(error.outcome(), Outcome::Unknown),
+            Err(_) => {}
+        }
+        started.is_some()
+    };
+    assert!((0..100).any(was_started));
+}
+
+#[test]
+fn a_pause_of_the_whole_server_does_not_count_as_time_in_the_handler() {
+    in_own_process(|| {
+        // A binding is given 4 ns to copy each byte.
+        let (message, pause) = (vec![0; 64 << 20], Duration::from_millis(400));
+        let copy_time = Duration::from_nanos(4 * message.len() as u64);
+        let ((server, jobs), client) = (binding(), bind(builder()));
+        let sent = client.send(server.address(), "note", message);
+        let (job, began) = (jobs.recv().unwrap(), Instant::now());
+        let _started = job.start().unwrap();
+        let script = format!("kill -STOP $PPID; sleep {}; kill -CONT $PPID", pause.as_secs_f64());
+        assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+        // After a stall, its time may run out.
+        if sent.wait().is_ok() {
+            assert!(began.elapsed() >= pause + copy_time, "it succeeded after {:?}", began.elapsed());
+        }
+    });
 }
 
 #[test]
