@@ -143,6 +143,7 @@ fn addresses_of(peer: &str) -> anyhow::Result<Vec<SocketAddr>> {
     let advice = || format!("cannot find {peer}; give HOST:PORT, such as 10.0.0.7:7400");
     let mut addresses = Vec::from_iter(peer.to_socket_addrs().with_context(advice)?);
     anyhow::ensure!(!addresses.is_empty(), advice());
+    addresses.iter_mut().for_each(|address| address.set_ip(address.ip().to_canonical()));
     addresses.sort_by_key(SocketAddr::is_ipv6);
     Ok(addresses)
 }

@@ -140,6 +140,14 @@ fn ping_is_answered_by_an_endpoint_with_no_handlers_and_fails_without_one() {
 }
 
 #[test]
+fn ping_reaches_an_ipv4_mapped_address() {
+    let site = Site::new();
+    let endpoint = site.builder().bind("127.0.0.1:0").unwrap();
+    let ping = format!("ping [::ffff:127.0.0.1]:{} --count 1", endpoint.address().port());
+    assert_says(&site.run(&ping, 0), "1 of 1 answered");
+}
+
+#[test]
 fn two_rules_in_one_flag_are_refused() {
     let site = Site::new();
     for second_role in [",trainer=", ";trainer=", " trainer=", "\ntrainer=", ",trainer:", ",trainer,"] {
