@@ -66,6 +66,11 @@ impl Keys {
         self.find(KeyId::of_hello(on_the_wire))
     }
 
+    /// Whether a key that a caller has shown is still held.
+    pub fn holds(&self, id: KeyId) -> bool {
+        self.find(id).is_some()
+    }
+
     /// Learns that `peer` holds none of the keys that were `offered`. Returns another, or why there is none yet.
     pub fn after_carriers_offer(
         &self,

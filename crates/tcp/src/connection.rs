@@ -14,13 +14,16 @@ use std::time::{Duration, Instant};
 
 use lanebreak_proto::Addresses;
 use lanebreak_udp::Unshared;
-use socket2::{Socket, TcpKeepalive};
+use socket2::{SockRef, Socket, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
+use crate::acceptor::Member;
 use crate::frames::{self, Frames};
-use crate::{Inlet, Slot, lock};
+use crate::{Inlet, Slot, echo, lock};
 
+/// Either end closes a connection by which it has sent nothing for so long.
+pub const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(600);
 /// More than a receiver grants to one sender at once.
 const MAX_BACKLOG_BYTES: usize = 8 << 20;
 /// Of all of an endpoint's connections together.
@@ -39,19 +42,22 @@ const SERVERS_PATIENCE: Duration = Duration::from_secs(60);
 
 pub enum End {
     Caller,
-    Server,
+    Server(Member),
 }
 
 pub struct Connection {
     socket: Unshared<Socket>,
     /// What its packets seem to come from, and to arrive at.
     pub addresses: Addresses,
+    /// Only at a server.
+    pub member: Option<Member>,
     /// What waits for room in the socket. Whoever holds it may write.
     backlog: Mutex<VecDeque<u8>>,
     /// Who reads it, and when each last sent. Nobody does once it has ended.
     readers: Mutex<Vec<(Arc<Inlet>, Instant)>>,
     unfinished: Mutex<Vec<u8>>,
     is_used: AtomicBool,
+    has_brought: AtomicBool,
     has_ended: AtomicBool,
     /// It has a backlog, or has ended.
     needs_keeper: Notify,
@@ -63,16 +69,16 @@ pub struct Open(Arc<Connection>);
 
 impl Connection {
     pub fn open(
-        stream: TcpStream,
+        stream: &TcpStream,
         (end, slot): (End, Slot),
         addresses: Addresses,
         inlet: Arc<Inlet>,
         all_backlogs: &Arc<AtomicUsize>,
     ) -> io::Result<Open> {
-        let socket = Unshared::new(Socket::from(stream.into_std()?));
+        let socket = Unshared::new(SockRef::from(stream).try_clone()?);
         socket.set_tcp_nodelay(true)?;
-        let (keepalive, patience) = match (end, slot) {
-            (End::Server, 0) => (KEEPALIVE, SERVERS_PATIENCE),
+        let (keepalive, patience) = match (&end, slot) {
+            (End::Server(_), 0) => (KEEPALIVE, SERVERS_PATIENCE),
             (End::Caller, 1..) => (FURTHER_KEEPALIVE, PATIENCE),
             _ => (KEEPALIVE, PATIENCE),
         };
@@ -83,10 +89,12 @@ impl Connection {
         let open = Open(Arc::new(Self {
             socket,
             addresses,
+            member: if let End::Server(member) = end { Some(member) } else { None },
             backlog: Mutex::default(),
             readers: vec![(inlet.clone(), Instant::now())].into(),
             unfinished: Mutex::default(),
             is_used: true.into(),
+            has_brought: false.into(),
             has_ended: false.into(),
             needs_keeper: Notify::new(),
             all_backlogs: all_backlogs.clone(),
@@ -95,8 +103,17 @@ impl Connection {
     }
 
     pub fn send(&self, segment_bytes: usize, bytes: &[u8]) {
-        let backlog = &mut *lock(&self.backlog);
         self.note_use();
+        self.send_frames(segment_bytes, bytes);
+    }
+
+    /// Neither the question nor its answer counts as use.
+    pub fn ask_for_echo(&self) {
+        self.send_frames(echo::BYTES, &echo::request(0));
+    }
+
+    fn send_frames(&self, segment_bytes: usize, bytes: &[u8]) {
+        let backlog = &mut *lock(&self.backlog);
         let sent = self.flush(backlog).and_then(|_| {
             frames::of_batch(segment_bytes, bytes)
                 .try_for_each(|(header, packets)| self.write(backlog, &header, packets))
@@ -163,12 +180,31 @@ impl Connection {
 
     /// Reads once, and returns whether there may be more.
     pub fn read(&self, frames: &mut Frames) -> bool {
-        let result = frames.read(
-            |room| lanebreak_udp::read_stamped(&self.socket, room),
-            &mut lock(&self.unfinished),
-            self.addresses,
-        );
+        let read = |room: &mut [u8]| {
+            let arrival = lanebreak_udp::read_stamped(&self.socket, room)?;
+            self.has_brought.fetch_or(arrival.is_some(), Relaxed);
+            Ok(arrival)
+        };
+        let earlier_frames = frames.iter().len();
+        let result = frames.read(read, &mut lock(&self.unfinished), self.addresses);
+        for reply in frames.take_echoes(earlier_frames).filter_map(|packet| echo::handle(packet, |_| ())) {
+            self.send_frames(echo::BYTES, &reply);
+        }
         result.inspect_err(|_| self.end()).unwrap_or(false)
+    }
+
+    pub fn forget_arrivals(&self) {
+        self.has_brought.store(false, Relaxed);
+    }
+
+    /// Whether it is open, and has brought nothing since [`Self::forget_arrivals`]. What its readers have yet to read counts too.
+    pub fn is_quiet(&self) -> bool {
+        let has_unread = rustix::io::ioctl_fionread(self).is_ok_and(|bytes| bytes > 0);
+        !(has_unread || self.has_brought.load(Relaxed) || self.has_ended())
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.has_ended.load(Relaxed)
     }
 
     pub fn note_use(&self) {
@@ -197,7 +233,7 @@ impl Connection {
 
     /// Writes the backlog whenever there is room, and returns when the connection has ended.
     pub async fn keep(&self) {
-        while !self.has_ended.load(Relaxed) {
+        while !self.has_ended() {
             self.needs_keeper.notified().await;
             if self.work_off_backlog().await.is_err() {
                 self.shut();
@@ -241,4 +277,4 @@ impl Drop for Open {
 
 #[cfg(test)]
 #[path = "connection_tests.rs"]
-mod tests;
+pub mod tests;

@@ -5,27 +5,22 @@ use tokio::net::TcpListener;
 
 use super::*;
 
-struct Pair {
-    ends: [Open; 2],
+pub struct Pair {
+    pub ends: [Open; 2],
     inlets: [Arc<Inlet>; 2],
     backlogs: Arc<AtomicUsize>,
     outer: Arc<OwnedFd>,
 }
 
-async fn pair() -> Pair {
+pub async fn pair() -> Pair {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     let (near, far) = (TcpStream::connect(address).await.unwrap(), listener.accept().await.unwrap().0);
     let (outer, backlogs) = (Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC).unwrap()), Arc::default());
     let inlets = [(); 2].map(|()| Inlet::within(Some(outer.clone())));
     let open = |stream, inlet: &Arc<Inlet>| {
-        Connection::open(
-            stream,
-            (End::Server, 0),
-            Addresses { from: address, to: address },
-            inlet.clone(),
-            &backlogs,
-        )
+        let addresses = Addresses { from: address, to: address };
+        Connection::open(&stream, (End::Server(Member::anyone()), 0), addresses, inlet.clone(), &backlogs)
     };
     Pair { ends: [open(near, &inlets[0]).unwrap(), open(far, &inlets[1]).unwrap()], inlets, backlogs, outer }
 }

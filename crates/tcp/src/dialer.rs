@@ -8,16 +8,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanebreak_proto::{Addresses, Credential, Refusal};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::connection::{Connection, End, Open};
 use crate::handshake::{self, Offer};
-use crate::{Carrier, Host, PAGES, Port, SLOTS, Slot, Wants};
+use crate::liveness::{self, Demand};
+use crate::{Carrier, Host, PAGES, Port, SLOTS, Slot};
 
 /// TCP would take a second to repeat a lost SYN, so the next attempt does. No farther peer can be reached.
 pub const CONNECT_WITHIN: Duration = Duration::from_millis(500);
+/// The least time from the start of one attempt to the next, for a port that TCP has carried before. It is twice this for any
+/// other. A peer that returns must be served within a second (rule F2), and a SYN costs a dead one no more than a hello does.
+pub const REST: Duration = Duration::from_millis(250);
 /// The most SYNs that are out at once: for attempts that are likely to succeed, and for the others.
 const MAX_CONNECTING: [usize; 2] = [64, 16];
 /// A paused server's kernel accepts connections. It is left the one that it has.
@@ -110,22 +114,41 @@ impl Dialer {
         // It is the same for both ports and for each connection, so the server sees no change of address.
         let number = NonZeroU32::new(self.carrier.draw(peer) as u32).unwrap_or(NonZeroU32::MIN);
         let offer = Offer { stands_for: (port, slot), port: self.local.port(), number };
-        timeout(HANDSHAKE_WITHIN, handshake::call(&mut stream, offer, keys))
+        timeout(HANDSHAKE_WITHIN, handshake::call(&mut *stream, offer, keys))
             .await
             .map_err(|late| handshake::Failure::BrokenOff(late.into()))??;
         let inlet = self.host.inlet(port, slot, false).ok_or_else(closed)?;
         let addresses = Addresses { from: self.target.address(), to: ([0; 4], 0).into() };
-        Ok(Connection::open(stream, (End::Caller, slot), addresses, inlet, &self.carrier.backlog_bytes)?)
+        Ok(Connection::open(&stream, (End::Caller, slot), addresses, inlet, &self.carrier.backlog_bytes)?)
     }
 
     /// For as long as the tasks are kept, each further slot of a bulk port gets a connection when that is wanted. That for pages
     /// gets one at once, since it is the server that first sends by it.
-    pub fn open_further_slots(&self) -> (Wants, JoinSet<()>) {
-        if self.target.port == Port::Express {
-            return (None, JoinSet::from_iter([self.clone().keep_pages()]));
+    pub fn open_further_slots(&self, demand: &Arc<Demand>) -> JoinSet<()> {
+        match self.target.port {
+            Port::Express => JoinSet::from_iter([self.clone().keep_pages()]),
+            Port::Bulk => (1..SLOTS).map(|slot| self.clone().keep_slot(slot, demand.clone())).collect(),
         }
-        let wants = Arc::<[Notify; SLOTS]>::default();
-        (Some(wants.clone()), (1..SLOTS).map(|slot| self.clone().keep_slot(slot, wants.clone())).collect())
+    }
+
+    /// Returns a new first connection, once one of those in use is silent and the server has answered another. A server that is
+    /// only paused answers none, and is left the connections that it has.
+    pub async fn successor(&self, demand: &Demand, took: Duration) -> Open {
+        loop {
+            let mut silent = liveness::until_silent(self, demand, took).await;
+            while !silent.is_empty() {
+                let began = Instant::now();
+                tokio::select! {
+                    connected = self.connect(0, true, CONNECT_WITHIN) => if let Ok(open) = connected {
+                        return open;
+                    },
+                    () = liveness::until_heard(&mut silent) => break,
+                }
+                sleep_until(began + REST).await;
+                demand.next_send().await;
+                silent.retain(|connection| connection.is_quiet());
+            }
+        }
     }
 
     async fn keep_pages(self) {
@@ -140,10 +163,10 @@ impl Dialer {
         }
     }
 
-    async fn keep_slot(self, slot: Slot, wants: Arc<[Notify; SLOTS]>) {
+    async fn keep_slot(self, slot: Slot, demand: Arc<Demand>) {
         let mut backoff = Backoff::default();
         loop {
-            wants[slot].notified().await;
+            demand.slots[slot].notified().await;
             let mut has_failed = true;
             if let Ok(_turn) = self.carrier.turns.further.try_acquire()
                 && let Ok(open) = self.connect(slot, false, CONNECT_WITHIN).await
@@ -162,7 +185,7 @@ impl Dialer {
                 backoff.rest().await;
             }
             // A want from before the connection or during the rest is stale.
-            _ = timeout(Duration::ZERO, wants[slot].notified()).await;
+            _ = timeout(Duration::ZERO, demand.slots[slot].notified()).await;
         }
     }
 }

@@ -8,6 +8,7 @@
 
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
+use std::ops::ControlFlow;
 use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,25 +19,22 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::connection::Connection;
-use crate::dialer::{CONNECT_WITHIN, Dialer, Failure, Target};
-use crate::{Carrier, Port, Seldom, echo, lock, spare_port};
+use crate::connection::{CLOSE_IDLE_AFTER, Connection, Open};
+use crate::dialer::{CONNECT_WITHIN, Dialer, Failure, REST, Target};
+use crate::liveness::Demand;
+use crate::{Carrier, Port, Seldom, echo, handshake, lock, spare_port};
 
 /// So many echoes are lost before the connection, and as many after. With 5% of packets lost, all are once in 100 million times.
 const ECHOES: u32 = 4;
 const FIRST_ECHOES_APART: Duration = Duration::from_millis(30);
 /// The later ones are as far apart as the connection took to make, which is over two round trips, within these bounds.
 const LATER_ECHOES_APART: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(100));
-/// The least time from the start of one attempt to the next, for a port that TCP has carried before. It is twice this for any
-/// other. A peer that returns must be served within a second (rule F2), and a SYN costs a dead one no more than a hello does.
-const REST: Duration = Duration::from_millis(250);
 /// For so long after a connection has broken, attempts are only so far apart, so that calls go on as soon as a short outage ends.
 const HURRY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(100));
 /// A port that accepts connections and fails their handshakes may be another program's. So its rest doubles, up to so many times.
 const MAX_DOUBLINGS: u32 = 3;
 /// How often a connection that is in use asks whether UDP is back, and how often one that is idle does.
 const ECHO_EVERY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(5));
-const CLOSE_IDLE_AFTER: Duration = Duration::from_secs(600);
 /// With a rest and a new doubt after it, a peer that has been given our key is still reached within a second.
 const REFUSAL_LASTS: Duration = Duration::from_millis(600);
 /// A task ends once it has waited so long for a doubt.
@@ -166,13 +164,15 @@ impl Task {
             _ = returned.changed() => return Outcome::Needless,
             connected = self.dialer.connect(0, is_first || self.has_carried, haste.unwrap_or(CONNECT_WITHIN)) => connected,
         };
-        let open = match connected {
+        let mut open = match connected {
             Ok(open) => open,
             Err(failure) => {
                 // Any peer that has died comes here.
                 tracing::debug!(peer = %self.dialer.target.peer, "UDP does not reach the peer, and TCP cannot stand in: {failure}");
                 return match failure {
-                    Failure::NoConnection(_) => Outcome::NoConnection,
+                    Failure::NoConnection(_) | Failure::Handshake(handshake::Failure::NoGreeting) => {
+                        Outcome::NoConnection
+                    }
                     Failure::Refused(refusal) if refusal.denies_credentials() => Outcome::Refused,
                     _ => Outcome::NoHandshake,
                 };
@@ -184,34 +184,48 @@ impl Task {
         {
             return Outcome::Needless;
         }
-        let (wants, _further) = self.dialer.open_further_slots();
-        let in_use = self.dialer.carrier.take_up(&open, 0, wants);
-        let (peer, port) = (self.dialer.target.peer, self.dialer.target.address().port());
-        self.dialer.host.on_reached(peer);
         self.has_carried = true;
-        static LOGGED: [Seldom; 2] = [const { Seldom::new() }; 2];
-        LOGGED[0].then(|| {
+        let (peer, port) = (self.dialer.target.peer, self.dialer.target.address().port());
+        static LOGGED: Seldom = Seldom::new();
+        LOGGED.then(|| {
             tracing::warn!(%peer, "UDP does not pass to the peer's port {port} and back, so its packets go by TCP, which is slower");
         });
+        loop {
+            match self.carry(open, took).await {
+                ControlFlow::Continue(successor) => open = successor,
+                ControlFlow::Break(outcome) => return outcome,
+            }
+        }
+    }
+
+    /// Has the port's packets go by `open`, which `took` so long to make. Continues with its successor if it falls silent.
+    async fn carry(&mut self, open: Open, took: Duration) -> ControlFlow<Outcome, Open> {
+        let (dialer, demand) = (self.dialer.clone(), Arc::<Demand>::default());
+        let in_use = dialer.carrier.take_up(&open, 0, Some(demand.clone()));
+        let _further = dialer.open_further_slots(&demand);
+        let (peer, port) = (dialer.target.peer, dialer.target.address().port());
+        dialer.host.on_reached(peer);
         let (mut kept, mut was_in_use) = (pin!(open.keep()), true);
         let is_back = tokio::select! {
             () = &mut kept => {
                 // What has broken one lane's connection has most likely broken the other's, which would take as long to find out.
-                let bulk = self.dialer.carrier.connection_to(Port::Bulk.of(peer), 0);
-                bulk.filter(|_| self.dialer.target.port == Port::Express).inspect(|(bulk, _)| bulk.end());
+                let bulk = dialer.carrier.connection_to(Port::Bulk.of(peer), 0);
+                bulk.filter(|_| dialer.target.port == Port::Express).inspect(|(bulk, _)| bulk.end());
                 (self.hurry, self.uses_spare_port) = (Some((Instant::now(), took)), false);
-                return Outcome::Broke { was_in_use: was_in_use || open.take_use() };
+                return ControlFlow::Break(Outcome::Broke { was_in_use: was_in_use || open.take_use() });
             }
+            successor = dialer.successor(&demand, took) => return ControlFlow::Continue(successor),
             is_back = self.await_udp(&open, &mut was_in_use) => is_back,
         };
         drop(in_use);
         self.uses_spare_port = false;
         if is_back {
-            LOGGED[1].then(|| tracing::info!(%peer, "UDP passes to the peer's port {port} again, so its packets have left TCP"));
+            static LOGGED: Seldom = Seldom::new();
+            LOGGED.then(|| tracing::info!(%peer, "UDP passes to the peer's port {port} again, so its packets have left TCP"));
         }
         // Answers are still on their way.
         _ = timeout(REST, kept).await;
-        Outcome::Closed
+        ControlFlow::Break(Outcome::Closed)
     }
 
     /// For a while, each hello draws the reject that the peer would have sent. So the calls end with the true reason (rule F3).

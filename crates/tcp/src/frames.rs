@@ -12,6 +12,7 @@ use std::ops::Range;
 use std::time::SystemTime;
 
 use lanebreak_proto::Addresses;
+use lanebreak_proto::carrier::ECHO;
 use lanebreak_udp::MAX_BATCH_BYTES;
 
 const HEADER_BYTES: usize = 4;
@@ -64,6 +65,13 @@ impl Frames {
     pub(crate) fn clear(&mut self) {
         self.filled = 0;
         self.frames.clear();
+    }
+
+    /// Takes the frames that are echoes, and so no lane's, from among all but the first `skipped`.
+    pub(crate) fn take_echoes(&mut self, skipped: usize) -> impl Iterator<Item = &[u8]> {
+        let bytes = &self.bytes;
+        let echoes = self.frames.extract_if(skipped.., |frame| bytes[frame.bytes.start] == ECHO);
+        echoes.map(|frame| &bytes[frame.bytes])
     }
 
     pub(crate) fn has_room(&self) -> bool {

@@ -19,7 +19,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use lanebreak_proto::carrier::carried;
-use lanebreak_proto::{Credential, Key, Keys, VERSION};
+use lanebreak_proto::{Credential, Key, KeyId, Keys, VERSION};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::{PAGES, Port, SLOTS, Slot};
@@ -42,12 +42,24 @@ pub struct Offer {
     pub number: NonZeroU32,
 }
 
+/// What a server knows of a caller that has proved a key.
+#[derive(Debug)]
+pub struct Proved {
+    pub stands_for: (Port, Slot),
+    /// Its address, as the lanes are to know it.
+    pub from: SocketAddr,
+    pub key: KeyId,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
     #[error("it holds none of our keys")]
     NoKey,
     #[error("it is another program's, or has another wire version")]
     Foreign,
+    /// As a proxy does while its server is down.
+    #[error("it has closed the connection without a word")]
+    NoGreeting,
     #[error("{0}")]
     BrokenOff(#[from] io::Error),
 }
@@ -61,8 +73,10 @@ pub async fn call(
     let keys = &keys[..keys.len().min(NO_KEY.into())];
     let purpose = stands_for.1 as u8 + if stands_for.0 == Port::Bulk { FOR_BULK } else { FOR_EXPRESS };
     let mut said = vec![purpose];
-    stream.write_all(&said).await?;
-    if hear(stream, &mut said).await? != greeting(purpose) {
+    stream.write_all(&said).await.map_err(|_| Failure::NoGreeting)?;
+    let [first] = hear(stream, &mut said).await.map_err(|_| Failure::NoGreeting)?;
+    let [second] = hear(stream, &mut said).await?;
+    if [first, second] != greeting(purpose) {
         return Err(Failure::Foreign);
     }
     let greeted = said.len();
@@ -80,13 +94,12 @@ pub async fn call(
     Ok(stream.write_all(&key.sign(&said)).await?)
 }
 
-/// The server's part, with a caller at `peer`. Returns the port that the connection stands in for, and the caller's address as the
-/// lanes are to know it. `None` if the caller has been told that we hold none of its keys, which has cost no cryptography.
+/// The server's part, with a caller at `peer`. `None` if the caller has been told that we hold none of its keys, which has cost no cryptography.
 pub async fn answer(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     peer: SocketAddr,
     keys: impl FnOnce() -> Option<Keys>,
-) -> io::Result<Option<((Port, Slot), SocketAddr)>> {
+) -> io::Result<Option<Proved>> {
     let mut said = Vec::new();
     let stands_for = match hear(stream, &mut said).await? {
         [FOR_EXPRESS] => (Port::Express, 0),
@@ -115,7 +128,11 @@ pub async fn answer(
     said.extend(key.sign(&said));
     stream.write_all(&said[offer_bytes..]).await?;
     hear::<TRAILER_BYTES>(stream, &mut said).await?;
-    if key.verify(&said) { Ok(Some((stands_for, from))) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+    if key.verify(&said) {
+        Ok(Some(Proved { stands_for, from, key: key.id }))
+    } else {
+        Err(io::ErrorKind::PermissionDenied.into())
+    }
 }
 
 /// A program that echoes what it is sent does not give it.

@@ -12,7 +12,7 @@ fn key(byte: u8) -> Key {
     Key::from([byte; 32])
 }
 
-type Answer = io::Result<Option<((Port, Slot), SocketAddr)>>;
+type Answer = io::Result<Option<Proved>>;
 
 /// `meddle` sees each message, with its number, and may change it.
 async fn meet(
@@ -48,7 +48,7 @@ async fn any_key_that_both_ends_hold_will_do() {
         [(Keys::from(key(1)).also(key(2)), Keys::from(key(3)).also(key(2))), (Keys::none(), Keys::none())];
     for (ours, theirs) in both {
         let (called, answered) = meet(&ours, &theirs, |_, _| ()).await;
-        let (port, from) = called.map(|()| answered.unwrap().unwrap()).unwrap();
+        let Proved { stands_for: port, from, .. } = called.map(|()| answered.unwrap().unwrap()).unwrap();
         assert_eq!((port, plain(from)), ((Port::Bulk, 5), ([10, 0, 0, 1], 7400).into()));
         assert_ne!(from, plain(from));
     }

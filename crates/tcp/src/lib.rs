@@ -9,11 +9,14 @@
 //! | `echo`, `spare_port`, `unanswered` | Whether UDP reaches a port by any flow, and which bulk ports to ask |
 //! | `fallback` | When a caller connects, and when it returns to UDP |
 //! | `dialer` | A caller's connections to one port |
+//! | `liveness` | Whether those still reach the server |
+//! | `acceptor` | Which callers' connections a server keeps |
 //! | `handshake` | The proof that both ends of a connection hold a key |
 //! | `connection`, `frames` | Packets in a stream of bytes |
 //! | `inlet` | Which of a lane's readers reads a connection |
 //! | `thread` | The one thread, which starts when it is first needed and touches a packet only if a connection is full |
 
+mod acceptor;
 mod connection;
 mod dialer;
 mod echo;
@@ -22,6 +25,7 @@ mod frames;
 mod handshake;
 mod inlet;
 mod listener;
+mod liveness;
 mod spare_port;
 mod strangers;
 mod thread;
@@ -32,24 +36,22 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock, RwLockReadGuard};
 use std::time::{Duration, Instant};
 
 use lanebreak_proto::carrier::{ECHO, is_carried, reject_of};
-use lanebreak_proto::{Addresses, Keys, Priority, Time, Transmit, bulk_address, partition_of};
+use lanebreak_proto::{Keys, Priority, Time, Transmit, bulk_address, partition_of};
 use lanebreak_udp::{Batch, Socket};
 use rustc_hash::FxHashMap;
-use rustix::process::{Resource, getrlimit};
-use tokio::net::TcpStream;
-use tokio::sync::Notify;
 
-use self::connection::{Connection, End};
+use self::connection::Connection;
 use self::dialer::{Target, Turns};
 pub use self::echo::send_echo;
 use self::fallback::Fallbacks;
 pub use self::frames::{Frame, Frames};
 pub use self::inlet::Inlet;
-pub use self::listener::{Listener, connect, listen};
+pub use self::listener::{Listener, Stream, connect, listen};
+use self::liveness::Demand;
 use self::spare_port::SparePort;
 use self::thread::Thread;
 use self::unanswered::Unanswered;
@@ -74,6 +76,10 @@ impl Port {
     /// This port of the endpoint at `address`.
     fn of(self, address: SocketAddr) -> SocketAddr {
         if self == Self::Bulk { bulk_address(address) } else { address }
+    }
+
+    fn other(self) -> Self {
+        if self == Self::Bulk { Self::Express } else { Self::Bulk }
     }
 }
 
@@ -104,7 +110,7 @@ pub struct Carrier {
     /// How many `connections` there are, and peers that have refused one. It is all that a send by UDP reads.
     count: AtomicUsize,
     /// By the address to which a lane sends.
-    connections: RwLock<FxHashMap<(SocketAddr, Slot), Sending>>,
+    connections: RwLock<Connections>,
     /// The endpoint and its address.
     host: OnceLock<(Arc<dyn Host>, SocketAddr)>,
     falls_back: AtomicBool,
@@ -118,9 +124,9 @@ pub struct Carrier {
     thread: Thread,
 }
 
-/// A connection, and what tells its caller that another slot has been sent to.
-type Sending = (Arc<Connection>, Wants);
-type Wants = Option<Arc<[Notify; SLOTS]>>;
+type Connections = FxHashMap<(SocketAddr, Slot), Sending>;
+/// A connection. A caller's first has the demand for all of that port's.
+type Sending = (Arc<Connection>, Option<Arc<Demand>>);
 
 impl Carrier {
     /// Lets it work for the endpoint at the address `local`. Unless it `falls_back`, it opens no connection.
@@ -141,38 +147,6 @@ impl Carrier {
         })
     }
 
-    /// Takes a stranger's connection, and returns once that has proved a key or been told that it has none of ours.
-    pub async fn accept(self: Arc<Self>, mut stream: TcpStream) -> io::Result<()> {
-        let host = &self.host.get().ok_or(io::ErrorKind::NotConnected)?.0;
-        let peer = stream.peer_addr()?;
-        let Some(((port, slot), from)) = handshake::answer(&mut stream, peer, || host.keys()).await? else {
-            return Ok(());
-        };
-        // The rest are the application's, and the listener's. Further slots only add speed, so they leave room for first ones.
-        let most = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 2);
-        if self.count.load(Relaxed) >= if slot == 0 || port == Port::Express { most } else { most / 4 } {
-            static LOGGED: Seldom = Seldom::new();
-            if slot == 0 {
-                LOGGED.then(|| {
-                    tracing::warn!("{most} connections carry calls, so more are refused: raise `ulimit -n`")
-                });
-            }
-            return Ok(());
-        }
-        let (local, inlet) =
-            (stream.local_addr()?, host.inlet(port, slot, true).ok_or(io::ErrorKind::NotConnected)?);
-        let to = SocketAddr::new(local.ip().to_canonical(), local.port());
-        let open = Connection::open(
-            stream,
-            (End::Server, slot),
-            Addresses { from: port.of(from), to: port.of(to) },
-            inlet,
-            &self.backlog_bytes,
-        )?;
-        let in_use = self.take_up(&open, slot, None);
-        self.spawn(async move { (open.keep().await, drop(in_use)).0 })
-    }
-
     /// Sends a batch, and returns `true`, if its peer is reached by TCP. The express lane names the `reader` of the
     /// answers, which then reads the connection.
     #[inline]
@@ -187,13 +161,14 @@ impl Carrier {
         if transmit.from.is_some() && !is_carried(transmit.to) {
             return false;
         }
-        let Some((first, wants)) = self.connection_to(transmit.to, 0) else {
+        let Some((first, demand)) = self.connection_to(transmit.to, 0) else {
             if let Some(reject) = reject_of(bytes).filter(|_| self.fallbacks.is_refused_by(transmit.to)) {
                 self.host.get().inspect(|(host, _)| host.post(transmit.to, &reject));
             }
             return false;
         };
         first.note_use();
+        demand.iter().for_each(|demand| demand.on_send());
         if let Some(reader) = reader {
             let pages = self.connection_to(transmit.to, PAGES).map(|(pages, _)| pages);
             pages.iter().chain([&first]).for_each(|connection| connection.follow(reader));
@@ -211,15 +186,21 @@ impl Carrier {
                 .map(<[u8]>::len)
                 .sum();
             let own = (slot > 0).then(|| self.connection_to(transmit.to, slot)).flatten();
-            wants.as_ref().filter(|_| slot > 0 && own.is_none()).inspect(|wants| wants[slot].notify_one());
+            if let Some(demand) = demand.as_ref().filter(|_| slot > 0 && own.is_none()) {
+                demand.slots[slot].notify_one();
+            }
             own.as_ref().map_or(&first, |(own, _)| own).send(segment_bytes, &left[..run]);
             left = &left[run..];
         }
         true
     }
 
+    fn connections(&self) -> RwLockReadGuard<'_, Connections> {
+        self.connections.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn connection_to(&self, address: SocketAddr, slot: Slot) -> Option<Sending> {
-        self.connections.read().unwrap_or_else(PoisonError::into_inner).get(&(address, slot)).cloned()
+        self.connections().get(&(address, slot)).cloned()
     }
 
     /// Learns that `peer` has answered no call or hello for a while, though it has been tried lately.
@@ -265,7 +246,7 @@ impl Carrier {
 
     /// How many peers' lanes go by TCP: as a caller, and as a server.
     pub fn fallbacks(&self) -> [usize; 2] {
-        let all = self.connections.read().unwrap_or_else(PoisonError::into_inner);
+        let all = self.connections();
         [false, true]
             .map(|serves| all.keys().filter(|&&(peer, slot)| slot == 0 && is_carried(peer) == serves).count())
     }
@@ -296,13 +277,19 @@ impl Carrier {
         self.secret.hash_one(of)
     }
 
-    /// Has the lanes send by `connection`, for as long as the result is kept. An earlier one to that address ends.
-    fn take_up(self: &Arc<Self>, connection: &Arc<Connection>, slot: Slot, wants: Wants) -> InUse {
-        let (mut all, key) = (
-            self.connections.write().unwrap_or_else(PoisonError::into_inner),
-            (connection.addresses.from, slot),
-        );
-        all.insert(key, (connection.clone(), wants)).inspect(|(earlier, _)| earlier.end());
+    /// Has the lanes send by `connection`, for as long as the result is kept. The earlier one of its slot ends. A first connection
+    /// replaces those of all slots, since its caller may have found any of them silent.
+    fn take_up(
+        self: &Arc<Self>,
+        connection: &Arc<Connection>,
+        slot: Slot,
+        demand: Option<Arc<Demand>>,
+    ) -> InUse {
+        let mut all = self.connections.write().unwrap_or_else(PoisonError::into_inner);
+        let (address, replaced) =
+            (connection.addresses.from, if slot == 0 { 0..SLOTS } else { slot..slot + 1 });
+        replaced.filter_map(|slot| all.remove(&(address, slot))).for_each(|(earlier, _)| earlier.end());
+        all.insert((address, slot), (connection.clone(), demand));
         self.count.fetch_add(1, Relaxed);
         InUse(self.clone(), connection.clone(), slot)
     }

@@ -11,9 +11,10 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use lanebreak_udp::Unshared;
+use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
-use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -36,20 +37,30 @@ const KEEPALIVE: Duration = Duration::from_secs(1);
 /// TCP backs off through an outage, and would stay silent for seconds after it. A new connection does not.
 const UNACKNOWLEDGED_FOR: Duration = Duration::from_millis(900);
 
+/// A connection that no child of `fork` keeps, even during its handshake. The child's kernel would acknowledge for a dead parent.
+pub type Stream = Unshared<TcpStream>;
+
 /// Connects to `peer` from our address `local`. A limit on `segment_bytes` holds for both ends.
-pub async fn connect(local: IpAddr, peer: SocketAddr, segment_bytes: Option<u32>) -> io::Result<TcpStream> {
-    let socket = if peer.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+pub async fn connect(local: IpAddr, peer: SocketAddr, segment_bytes: Option<u32>) -> io::Result<Stream> {
+    let socket = Unshared::new(Socket::new(Domain::for_address(peer), Type::STREAM.nonblocking(), None)?);
     // Otherwise our port would be closed for a minute to a server of this host that is given it.
-    socket.set_reuseaddr(true)?;
-    socket.set_nodelay(true)?;
-    let options = SockRef::from(&socket);
-    options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
-    options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
-    segment_bytes.map(|bytes| options.set_tcp_mss(bytes)).transpose()?;
+    socket.set_reuse_address(true)?;
+    socket.set_tcp_nodelay(true)?;
+    // A sandbox may refuse either.
+    _ = socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE));
+    _ = socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR));
+    segment_bytes.map(|bytes| socket.set_tcp_mss(bytes)).transpose()?;
     if !local.is_unspecified() {
-        socket.bind((local, 0).into())?;
+        socket.bind(&SocketAddr::new(local, 0).into())?;
     }
-    socket.connect(peer).await
+    match socket.connect(&peer.into()) {
+        Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => return Err(error),
+        _ => {}
+    }
+    let stream = Unshared::new(TcpStream::from_std(socket.try_clone()?.into())?);
+    drop(socket);
+    stream.writable().await?;
+    stream.take_error()?.map_or(Ok(stream), Err)
 }
 
 /// A bound port. Connections wait in the kernel until [`listen`] is given it.
@@ -93,7 +104,7 @@ struct Ended<E> {
 /// Has `serve` make each connection's handshake, and tells `on_failure` of those that fail. One that has run out of time has no error.
 pub async fn listen<E: Send + 'static, F: Future<Output = Result<(), E>> + Send + 'static>(
     listener: Unshared<TcpListener>,
-    serve: impl Fn(TcpStream) -> F,
+    serve: impl Fn(Stream) -> F,
     on_failure: impl Fn(SocketAddr, Option<E>),
 ) {
     let (mut tasks, mut places) = (JoinSet::<Ended<E>>::new(), BTreeMap::<u64, Place>::new());
@@ -114,7 +125,7 @@ pub async fn listen<E: Send + 'static, F: Future<Output = Result<(), E>> + Send 
                     on_failure(from, result.and_then(Result::err));
                 }
             }
-            accepted = listener.accept(), if !is_full => match accepted {
+            accepted = listener.accept(), if !is_full => match accepted.map(|(stream, from)| (Stream::new(stream), from)) {
                 Ok((stream, from)) if strangers.admit(Instant::now(), from.ip()) => {
                     let (number, (keeps, displaced)) = (numbers.next().unwrap_or_default(), oneshot::channel());
                     places.insert(number, Place { from: from.ip(), since: Instant::now(), _keeps: keeps });

@@ -19,7 +19,6 @@ use rustls::server::NoServerSessionStorage;
 use rustls::sign::SingleCertAndKey;
 use rustls::{AlertDescription, ClientConfig, ConnectionCommon, ServerConfig, version};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::files::InUse;
@@ -113,8 +112,8 @@ pub async fn call(files: &InUse, local: IpAddr, peer: SocketAddr) -> Result<Agre
         .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(files.own.key.clone())));
     (config.alpn_protocols, config.resumption) = (vec![ALPN.into()], Resumption::disabled());
     let exchange = async {
-        let (stream, granted_after) = (connect(local, peer).await?, Instant::now());
-        let mut stream = TlsConnector::from(Arc::new(config)).connect(peer.ip().into(), stream).await?;
+        let (mut stream, granted_after) = (connect(local, peer).await?, Instant::now());
+        let mut stream = TlsConnector::from(Arc::new(config)).connect(peer.ip().into(), &mut *stream).await?;
         let (key, server) = conclude(stream.get_ref().1, &verifier)?;
         let grant = stream.read_u64().await?;
         let grant =
@@ -127,7 +126,7 @@ pub async fn call(files: &InUse, local: IpAddr, peer: SocketAddr) -> Result<Agre
 /// Agrees a key with a caller. `keep` makes the key usable, before the caller hears of it.
 pub async fn serve(
     files: &InUse,
-    mut stream: TcpStream,
+    mut stream: lanebreak_tcp::Stream,
     keep: impl FnOnce(Key, Verified) -> Grant,
 ) -> Result<(), Failure> {
     let verifier = Verifier::new(files.trust.clone());
@@ -151,7 +150,7 @@ pub async fn serve(
     exchange.await.map_err(|error| Failure::of(error, &verifier))
 }
 
-async fn connect(local: IpAddr, peer: SocketAddr) -> io::Result<TcpStream> {
+async fn connect(local: IpAddr, peer: SocketAddr) -> io::Result<lanebreak_tcp::Stream> {
     let connect_once = || lanebreak_tcp::connect(local, peer, Some(SEGMENT_BYTES));
     let second = async {
         tokio::time::sleep(SECOND_SYN_AFTER).await;

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use lanebreak_tcp::{Carrier, Seldom};
+use lanebreak_tcp::{Carrier, Seldom, Stream};
 use lanebreak_udp::Unshared;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 
 use crate::exchange::{self, Failure};
 use crate::trust::End;
@@ -36,7 +36,7 @@ pub async fn listen(
 }
 
 async fn serve(
-    stream: TcpStream,
+    stream: Stream,
     tls: Arc<Tls>,
     carrier: Option<Arc<Carrier>>,
     host: Arc<dyn Host>,

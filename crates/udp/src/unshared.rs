@@ -6,7 +6,7 @@ use std::cell::Cell;
 use std::fs::File;
 use std::io::{PipeReader, PipeWriter};
 use std::mem::ManuallyDrop;
-use std::ops::Deref;
+use std::ops::{Deref, DerefMut};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -82,6 +82,13 @@ impl<F: AsRawFd> Deref for Unshared<F> {
 
     fn deref(&self) -> &F {
         &self.file
+    }
+}
+
+/// For reading and writing. The file must stay the same one.
+impl<F: AsRawFd> DerefMut for Unshared<F> {
+    fn deref_mut(&mut self) -> &mut F {
+        &mut self.file
     }
 }
 

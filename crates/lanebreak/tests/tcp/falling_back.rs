@@ -208,7 +208,7 @@ fn wildcards_and_both_ip_versions_fall_back() {
     });
 }
 
-fn certified(folder: &Folder) -> Builder {
+pub fn certified(folder: &Folder) -> Builder {
     let builder = Endpoint::builder().certificate(folder.path("tls.crt"));
     builder.private_key(folder.path("tls.key")).ca(folder.path("ca.crt"))
 }

@@ -1,6 +1,8 @@
 //! The fallback to TCP, between real endpoints behind a firewall. Each test has a network of its own.
 
 mod falling_back;
+mod holders;
+mod proxies;
 mod strangers;
 
 use std::collections::HashSet;
@@ -10,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use lanebreak::{Builder, Bytes, CallError, Endpoint, Failure, Handler, Key, Lane, Refusal};
-use lanebreak_test_support::in_own_network;
+use lanebreak_test_support::{Stopwatch, in_own_network};
 
 const SERVER: &str = "127.0.0.2:7400";
 const CALLER: &str = "127.0.0.3:7500";

@@ -4,7 +4,7 @@
 
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use lanebreak_proto::{KeyId, Keys, PairKeys, RoleId, SharedKeys};
 use rustc_hash::FxHashMap;
@@ -19,7 +19,7 @@ pub(crate) struct Keyring {
     policy: Policy,
     pairs: Option<(Arc<dyn PairKeys>, SharedKeys)>,
     #[cfg(feature = "tls")]
-    pub certified: std::sync::OnceLock<super::certified::Certified>,
+    pub certified: OnceLock<super::certified::Certified>,
     pub freshness: Arc<Freshness>,
     /// The same for the CA file and the CRL file.
     pub trust_freshness: Arc<Freshness>,
@@ -27,7 +27,10 @@ pub(crate) struct Keyring {
     edition: AtomicU64,
     /// Whether any guard has ever been made.
     has_claims: AtomicBool,
+    on_keys_gone: OnceLock<Listener>,
 }
+
+type Listener = Box<dyn Fn(&Keys) + Send + Sync>;
 
 struct Held {
     keys: Keys,
@@ -51,6 +54,7 @@ impl Keyring {
             trust_freshness: Freshness::new(clock).into(),
             edition: 1.into(),
             has_claims: false.into(),
+            on_keys_gone: OnceLock::new(),
         }
     }
 
@@ -80,9 +84,16 @@ impl Keyring {
         self.on_change(&mut self.held())
     }
 
+    /// Has `tell` given the keys that are left, whenever some may have gone. It runs under the keyring's lock.
+    #[cfg(feature = "tcp")]
+    pub fn report_keys_gone(&self, tell: impl Fn(&Keys) + Send + Sync + 'static) {
+        self.on_keys_gone.get_or_init(|| Box::new(tell));
+    }
+
     fn on_change(&self, held: &mut Held) -> Keys {
         let Held { keys, standings, .. } = held;
-        standings.retain(|&key, _| keys.role_of(key).is_some() || keys.names_of(key).is_some());
+        standings.retain(|&key, _| keys.holds(key));
+        self.on_keys_gone.get().inspect(|tell| tell(keys));
         self.edition.fetch_add(1, Release);
         held.next_version()
     }

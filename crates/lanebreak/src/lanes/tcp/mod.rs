@@ -55,6 +55,10 @@ impl Tcp {
             lanes.address,
             self.falls_back,
         );
+        if self.carries {
+            let carrier = carrier.clone();
+            lanes.keyring.report_keys_gone(move |keys| carrier.on_keys_changed(keys));
+        }
         if self.falls_back {
             let carrier = carrier.clone();
             lanes.express.monitor.report_silence(move |peer| carrier.on_silence(peer));
