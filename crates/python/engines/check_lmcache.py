@@ -80,6 +80,11 @@ def main(connector=CONNECTOR):
         "ok: one that differs only in its seed and its model's path loads the prompt, and its tokens are the same"
     )
 
+    for name in ["max_offload_tokens", "skip_load", "hint.engine_computed_tokens", "tag.a"]:
+        for value in ["512", 512.5, -1, [1], {"a": None}]:
+            assert alike.tokens(new_prompt(600), {f"lmcache.{name}": value})
+    print("ok: a request's parameters for LMCache may be of any type")
+
     for finished in [alike, rotated, alone]:
         finished.kill()
     (alike,) = ready(engine(connector, after="NixlConnector"))

@@ -7,6 +7,7 @@ names all that decides a page's bytes, so engines that share a cache share only 
 import ctypes
 import itertools
 import os
+import re
 import secrets
 from collections.abc import Sequence
 from functools import cached_property
@@ -100,6 +101,8 @@ class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]
             raise SetupError('give the backend "servers": ["HOST:PORT"] and "interface_v1": 1')
         if config.should_split_heads:
             raise SetupError("tp_lcm_size is not supported: only engines of one TP size share pages")
+        if config.dcp_size > 1:
+            raise SetupError("--dcp-size is not supported: each of its ranks holds only a part of a page")
         self._prefix = _prefix(config, given.get("extra_backend_tag", ""), given.get("weights_tag"))
         self._layout, self._weights = "", _WEIGHTS
         self._weights.look_for_alterations()
@@ -109,7 +112,8 @@ class LanebreakStorage(HiCacheStorage):  # type: ignore[misc]
         if hasattr(mem_pool_host, "owned_storage_pages"):
             raise SetupError("--enable-kv-cache-sharding is not supported")
         super().register_mem_pool_host(mem_pool_host)
-        self._layout = f"{mem_pool_host.layout}/{mem_pool_host.page_size}/{mem_pool_host.dtype}"
+        order = f"{mem_pool_host.layout}/{mem_pool_host.storage_format_tag}"
+        self._layout = f"{order}/{mem_pool_host.page_size}/{mem_pool_host.dtype}"
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
         if host_pool_name != PoolName.KV:
@@ -189,7 +193,9 @@ def _prefix(config: HiCacheStorageConfig, tag: str, weights_tag: str | None) -> 
     pipeline, context = f"{config.pp_rank}of{config.pp_size}", f"{config.attn_cp_rank}of{config.attn_cp_size}"
     # Outside an engine there are no settings, and no model makes the pages.
     is_in_an_engine = get_context().is_config_namespace_published("model")
-    model = digest_of([_settings(), _identity(weights_tag)]) if is_in_an_engine else config.model_name
+    # A pool keeps every kind of FP8 as bytes. SGLang names the kind after the model's path.
+    dtype = re.findall(r"-dtype_(\w+)$", config.model_name or "")
+    model = digest_of([_settings(), _identity(weights_tag), dtype]) if is_in_an_engine else config.model_name
     # A tag may stand for weights that no digest covers, so `clear` must reach even a server that has left the list.
     kind = _native.CacheClient.IMMUTABLE_PREFIX if is_in_an_engine and not weights_tag else ""
     return f"{kind}sglang/{tag}/{model}/tp-{tensor}/pp-{pipeline}/cp-{context}"

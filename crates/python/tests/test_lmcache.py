@@ -17,7 +17,7 @@ from lanebreak.lmcache import with_settings
 
 ABSENT = """vllm vllm.distributed.kv_transfer.kv_connector.v1.base vllm.v1.engine.core vllm.lora.utils
 vllm.config.kv_transfer huggingface_hub vllm.distributed.kv_transfer.kv_connector.v1.multi_connector
-lmcache.integration.vllm.lmcache_mp_connector vllm.v1.request""".split()
+lmcache.integration.vllm.lmcache_mp_connector vllm.v1.request vllm.transformers_utils.repo_utils""".split()
 
 
 class LMCacheMPConnector:
@@ -32,6 +32,8 @@ class LMCacheMPConnector:
     def _get_or_create_request_tracker(self, request):
         tracker = SimpleNamespace(cache_salt=request.cache_salt or "", allocated_block_ids=[])
         tracker.num_lmcache_hit_tokens = tracker.num_scheduled_tokens = 0
+        tracker.request_configs = dict(request.kv_transfer_params or {}) or None
+        tracker.max_offload_tokens = (tracker.request_configs or {}).get("lmcache.max_offload_tokens")
         return self.request_trackers.setdefault(request.request_id, tracker)
 
     def get_num_new_matched_tokens(self, request, num_computed_tokens):
@@ -218,6 +220,22 @@ def test_requests_share_only_with_the_same_adapter_and_salt_and_never_with_embed
     assert len({*salts, salt(prompt_embeds=[1]), salt(prompt_embeds=[2])}) == len(salts) + 2
 
 
+@pytest.mark.parametrize(("cache_gb", "caches_prefixes"), [(0, False), (0, True), (4, False)])
+def test_requests_with_media_share_only_if_vllm_hashes_those(engine, cache_gb, caches_prefixes):
+    settings = dict(
+        model={"multimodal_config": Unset(mm_processor_cache_gb=cache_gb)},
+        cache_config=Unset(enable_prefix_caching=caches_prefixes),
+    )
+    first, second, media = (
+        engine(**settings),
+        engine(**settings),
+        [Unset(identifier="renderer0-mm-1-image-0")],
+    )
+    is_shared = salt_of(first, mm_features=media) == salt_of(second, mm_features=media)
+    assert is_shared == bool(cache_gb or caches_prefixes)
+    assert salt_of(first) == salt_of(second)
+
+
 def test_a_client_cannot_choose_the_salt_of_an_adapter(engine, tmp_path):
     of_the_adapter = salt_of(engine(), lora_request=adapter_at(tmp_path, "weights"))
     assert salt_of(engine(), cache_salt=of_the_adapter) != of_the_adapter
@@ -396,6 +414,15 @@ def test_requests_share_nothing_if_a_prompt_is_attended_both_ways(engine):
     ]:
         scheduler = engine(tag="tag", **settings)
         assert salt_of(scheduler) != salt_of(scheduler)
+
+
+@pytest.mark.parametrize(("given", "limit"), [(512, 512), (None, None), ("512", 0), (512.0, 0), ([1], 0)])
+def test_lmcache_gets_no_limit_or_hint_from_a_client_that_it_cannot_compute_with(engine, given, limit):
+    params = {"lmcache.max_offload_tokens": given, "lmcache.hint.engine_computed_tokens": "x"}
+    request = Unset(request_id=1, kv_transfer_params=params | {"lmcache.skip_load": True})
+    tracker = engine()._get_or_create_request_tracker(request)
+    assert tracker.max_offload_tokens == limit
+    assert tracker.request_configs.keys() == {"lmcache.max_offload_tokens", "lmcache.skip_load"}
 
 
 def test_a_request_for_statistics_may_end_before_it_is_scheduled(engine):

@@ -53,8 +53,8 @@ class Pool:
 
     page_size, dtype = PAGE, "uint8"
 
-    def __init__(self, seed, layout="layer_first"):
-        self.layout = layout
+    def __init__(self, seed, layout="layer_first", storage_format_tag=None):
+        self.layout, self.storage_format_tag = layout, storage_format_tag
         self.memory = numpy.random.default_rng(seed).integers(0, 256, (2, 3, 8 * PAGE, 1_000), numpy.uint8)
 
     def get_page_buffer_meta(self, tokens):
@@ -101,7 +101,7 @@ def storage(server, monkeypatch, engines):
         config = dict(
             model_name="model", is_rank_replicated=False, should_split_heads=False, tp_rank=0, tp_size=2
         )
-        config |= dict(pp_rank=0, pp_size=2, attn_cp_rank=0, attn_cp_size=2) | changes
+        config |= dict(pp_rank=0, pp_size=2, attn_cp_rank=0, attn_cp_size=2, dcp_size=1) | changes
         json = {"servers": [server.address], "interface_v1": 1, "timeout": 2, "class_name": ""} | dict(given)
         made = module.LanebreakStorage(SimpleNamespace(extra_config=json, **config), {})
         stack.enter_context(closing(made)).register_mem_pool_host(pool)
@@ -146,11 +146,20 @@ def test_only_engines_that_lay_a_page_out_alike_share_it(storage):
     pool = Pool(1)
     assert storage(pool).batch_set_v1(["a"], tokens(0)) == [True]
     others = [storage(Pool(1, "page_first")), storage(pool, {"extra_backend_tag": "tuned"})]
+    others += [
+        storage(Pool(1, storage_format_tag="hnd")),
+        storage(pool, model_name="model-dtype_float8_e5m2"),
+    ]
     for change in ["tp_rank", "tp_size", "pp_rank", "pp_size", "attn_cp_rank", "attn_cp_size"]:
         others.append(storage(pool, **{change: 1}))
     assert not any(other.exists("a") for other in others)
     assert storage(pool, is_rank_replicated=True).batch_set_v1(["a"], tokens(0)) == [True]
     assert storage(pool, is_rank_replicated=True, tp_rank=1).exists("a")
+
+
+def test_an_engine_whose_ranks_hold_parts_of_each_page_is_refused(storage):
+    with pytest.raises(errors.SetupError, match="--dcp-size"):
+        storage(Pool(1), dcp_size=2)
 
 
 def test_only_engines_whose_settings_give_the_same_kv_share_a_page(storage):

@@ -146,12 +146,15 @@ def test_an_lmcache_that_does_not_fit_the_vllm_is_refused_by_name(monkeypatch, v
 
 @pytest.fixture
 def engine(load):
-    def engine(tag=None):
+    def engine(tag=None, has_caches=True):
         module, core, config = load("_connector"), new_engine_core(), MagicMock()
         module.check_engine, module.envs = MagicMock(), Unset(VLLM_NIXL_SIDE_CHANNEL_PORT=5600)
         module.envs.VLLM_NIXL_SIDE_CHANNEL_HOST = "localhost"
         config.parallel_config = Unset(tensor_parallel_size=1, data_parallel_index=0)
         config.kv_transfer_config.kv_connector_extra_config = {"weights_tag": tag}
+        if not has_caches:
+            config.cache_config.enable_prefix_caching = False
+            config.model_config.multimodal_config.mm_processor_cache_gb = 0
         cache = Unset(kv_cache_groups=[Unset(kv_cache_specs={}, block_size=16, manager_cls=object)])
         connector = module.LanebreakConnector(config, "scheduler", cache)
         connector.core = core
@@ -182,6 +185,33 @@ def test_a_decoder_loads_nothing_of_an_adapter_whose_path_held_other_weights(eng
     # These two may have either: each has loaded the old, and loads the new if it evicts that.
     assert not is_loaded(decode, offer(engine(), adapter), adapter) and not is_loaded(decode, old, adapter)
     assert not is_loaded(engine(), offer(prefill, adapter), adapter)
+
+
+@pytest.mark.parametrize("role", ["prefill", "decode"])
+def test_an_adapter_is_seen_by_a_request_that_transfers_no_kv(engine, tmp_path, role):
+    used, adapter = engine(), adapter_at(tmp_path, "old")
+    used.on_new_request(request("ordinary", None, lora_request=adapter))
+    adapter_at(tmp_path, "newer")
+    prefill, decode = (used, engine()) if role == "prefill" else (engine(), used)
+    assert not is_loaded(decode, offer(prefill, adapter), adapter)
+
+
+def test_media_that_vllm_only_numbers_are_known_by_their_contents(engine):
+    def image(number, pixels):
+        array = numpy.array(pixels)
+        tensor = MagicMock(dtype=array.dtype, shape=array.shape, is_floating_point=lambda: False)
+        tensor.contiguous().numpy.return_value = array
+        data = pixels and {"pixel_values": Unset(data=[tensor])}
+        return [Unset(identifier=f"renderer0-mm-{number}-image-0", mm_position=Unset(offset=3), data=data)]
+
+    def loads(theirs, ours):
+        done, decode = request("p", {"do_remote_decode": True}, mm_features=theirs), engine(has_caches=False)
+        params = engine(has_caches=False)._scheduler.finished(done, range(10), completed=True)
+        decode.on_new_request(waiting := request("d", params, mm_features=ours))
+        return decode.get_num_new_matched_tokens(waiting, 0)[0] > 0
+
+    assert not loads(image(1, [1, 2]), image(1, [1, 3])) and not loads(image(1, None), image(1, None))
+    assert loads(image(1, [1, 2]), image(2, [1, 2]))
 
 
 @pytest.fixture
@@ -314,6 +344,22 @@ def test_a_failed_load_is_recomputed_though_the_connector_has_only_a_copy_of_the
     sys.modules["vllm.v1.core.sched.scheduler"].Scheduler = Scheduler
     scheduler, _ = Scheduler(), engine()
     assert scheduler.add_request("any") == "any" and scheduler.recompute_kv_load_failures
+
+
+@pytest.mark.xfail(reason="bug-recomputing-a-request-with-no-image-kills-its-decoder", raises=AssertionError)
+def test_a_request_that_has_left_its_image_out_is_not_recomputed(engine):
+    class Scheduler:
+        recompute_kv_load_failures = False
+
+        def add_request(self, request):
+            decode.on_new_request(request)
+
+    sys.modules["vllm.v1.core.sched.scheduler"].Scheduler = Scheduler
+    only_a_grid = {"image_grid_thw": Unset(data=numpy.array([1, 40, 40]))}
+    image = Unset(identifier="red", mm_position=Unset(offset=3, length=400), data=only_a_grid)
+    scheduler, decode = Scheduler(), engine()
+    scheduler.add_request(request("d", None, mm_features=[image]))
+    assert not scheduler.recompute_kv_load_failures
 
 
 @pytest.mark.parametrize("reset", [lambda core: core.reset_prefix_cache(), lambda core: core.sleep(1)])

@@ -25,6 +25,15 @@ fn a_line_of_the_hosts_file_comes_before_the_search_list() {
 }
 
 #[test]
+fn a_server_that_is_bound_to_a_name_with_both_ip_versions_is_reached_by_that_name() {
+    in_own_network(|| {
+        let _hosts = SystemFile::hosts("127.0.0.1 localhost\n::1 localhost");
+        let (_server, caller) = (server_at("localhost:7400", "here"), builder().bind("0.0.0.0:0").unwrap());
+        assert_eq!(who(&caller, "localhost:7400").unwrap(), "here");
+    });
+}
+
+#[test]
 fn a_name_may_have_an_underscore() {
     in_own_network(|| {
         with_search_list().set("app_kv.corp.test", Reply::host(7));

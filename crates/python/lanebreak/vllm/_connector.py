@@ -24,6 +24,7 @@ from .._weights import wrap
 from ._changes import Changes
 from ._introductions import Introductions
 from ._layout import Layout, check_engine, model_facts, unsupported, weights_of, weights_tag
+from ._media import are_media_hashed
 from ._offer import PORTS_PER_RANK, Engine
 from ._pools import HostPool, Pool, StagedPool
 from ._scheduler import Load, Order, Scheduler, log
@@ -90,6 +91,7 @@ class LanebreakConnector(KVConnectorBase_V1):
                 prefills=self._prefills,
                 decodes=self._decodes,
                 weights_for=self._weights_for,
+                are_media_hashed=are_media_hashed(vllm_config),
             )
             # vLLM's default is to fail the request, and a default cannot be told from a choice.
             if self._extra.get("recompute", True):
@@ -106,6 +108,8 @@ class LanebreakConnector(KVConnectorBase_V1):
             raise unsupported(f"a prefill engine whose tensor parallelism spans hosts: {sorted(hosts)}")
 
     def on_new_request(self, request: Any) -> None:
+        # A worker loads an adapter for any request, and keeps it for those that transfer KV.
+        self._changes.of_adapter(request.lora_request)
         self._scheduler.arrived(request)
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> tuple[int, bool]:
@@ -155,6 +159,7 @@ class LanebreakConnector(KVConnectorBase_V1):
             destination=destination,
             lease_s=self._extra.get("kv_lease_duration", DEFAULT_LEASE_S),
             settings=self._extra.get("lanebreak", {}),
+            data_parallel_index=self._config.parallel_config.data_parallel_index,
         )
 
     def get_handshake_metadata(self) -> Placement:

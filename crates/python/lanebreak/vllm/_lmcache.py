@@ -19,11 +19,13 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorHandsha
 from vllm.distributed.kv_transfer.kv_connector.v1.multi_connector import MultiConnector
 from vllm.v1.request import RequestStatus
 
+from .._log import log
 from .._weights import digest_of, warn, wrap
 from ..lmcache import with_settings
 from ._adapters import Unidentified, adapter_state
 from ._changes import Changes
 from ._layout import is_causal, model_facts, source_of, weights_of, weights_tag
+from ._media import are_media_hashed
 from ._versions import has_draft_kv
 
 _OF_THE_CACHE = """cache_dtype kv_cache_dtype_skip_layers kv_cache_layout kv_sharing_fast_prefill block_size
@@ -57,6 +59,7 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
         )
         pools_whole_prompts = model.pooler_config and not model.is_prefix_caching_supported
         self._can_use_prefixes = is_causal(vllm_config, kv_cache_config) and not pools_whole_prompts
+        self._are_media_hashed = are_media_hashed(vllm_config)
         self._changes = Changes(weights_tag(vllm_config))
         # By the part of a salt that names the weights.
         self._adapters: dict[str, Any] = {}
@@ -166,13 +169,17 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
             tracker.cache_salt = self._salt(request)
             # Leaves vLLM's count of computed tokens to decide. LMCache's own includes hits that were never loaded.
             tracker.num_scheduled_tokens = -sys.maxsize
+            _check_parameters(tracker)
         return tracker
 
     def _salt(self, request: Any) -> str:
         own: str = request.cache_salt or ""
         weights = self._weights_with(request.lora_request)
-        # Tokens only stand in for embeddings.
-        if weights is None or request.prompt_embeds is not None or not self._can_use_prefixes:
+        # Tokens only stand in for embeddings, and LMCache knows media only by vLLM's names for them.
+        has_unknown_input = request.prompt_embeds is not None or (
+            request.mm_features and not self._are_media_hashed
+        )
+        if weights is None or has_unknown_input or not self._can_use_prefixes:
             return _salt_of_nobody()
         self._adapters[weights] = request.lora_request
         return f"{weights}-{digest_of(own)}"
@@ -190,6 +197,16 @@ class LanebreakLMCacheConnector(LMCacheMPConnector):
         """A request keeps its salt, though the weights may be replaced while it waits or runs."""
         weights = _weights_in(salt)
         return weights != self._weights_with(self._adapters.get(weights))
+
+
+def _check_parameters(tracker: Any) -> None:
+    """A client writes a request's `lmcache.*` parameters, and LMCache trusts their types."""
+    if tracker.max_offload_tokens is not None and not isinstance(tracker.max_offload_tokens, int):
+        log.warning("a request's lmcache.max_offload_tokens is not an integer, so none of its KV is stored")
+        tracker.max_offload_tokens = 0
+    # Hints are the engine's own word to LMCache's server.
+    for name in [name for name in tracker.request_configs or () if name.startswith("lmcache.hint.")]:
+        del tracker.request_configs[name]
 
 
 def _weights_in(salt: str) -> str:

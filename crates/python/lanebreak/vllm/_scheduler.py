@@ -72,9 +72,11 @@ class Scheduler:
         prefills: bool,
         decodes: bool,
         weights_for: Callable[[Any], str] = lambda _: "",
+        are_media_hashed: bool = True,
     ):
         """`weights_for` names the weights that a request would get now, where the layout does not."""
         self._weights_for, self._introductions = weights_for, introductions
+        self._are_media_hashed = are_media_hashed
         self.secret = secrets.token_bytes(32)
         self._engine, self._engine_id, self._block_tokens = engine, engine_id, block_tokens
         self._prefills, self._decodes = prefills, decodes
@@ -110,7 +112,7 @@ class Scheduler:
             return
         self._orders.append(Claim(request_id, engine, offer))
         weights, fits = self._weights_for(request), 0 < offer.tokens <= request.num_tokens
-        if fits and offer.prompt == prompt_digest(request, offer.tokens, weights):
+        if fits and offer.prompt == prompt_digest(request, offer.tokens, weights, self._are_media_hashed):
             self._claimed[request_id] = offer, weights
             return
         self._orders.append(Drop(request_id))
@@ -160,7 +162,7 @@ class Scheduler:
         if not (wanted and completed and tokens > 0):
             return None
         held = tuple(blocks[: self._blocks_for(tokens)])
-        prompt = prompt_digest(request, tokens, self._weights_for(request))
+        prompt = prompt_digest(request, tokens, self._weights_for(request), self._are_media_hashed)
         offer = Offer(next(self._serials), held, tokens, prompt).signed(self.secret)
         self._orders.append(Hold(request_id, offer))
         return {

@@ -43,8 +43,10 @@ class Worker:
         destination: Pool | None,
         lease_s: float,
         settings: Settings,
+        data_parallel_index: int = 0,
     ) -> None:
         """A worker that prefills has a `source`, and one that decodes a `destination`."""
+        self._data_parallel_index = data_parallel_index
         self._engine, self._rank, self._layout = engine, rank, {**layout, "rank": str(rank)}
         self._source, self._destination, self._lease_s, self._settings = (
             source,
@@ -111,7 +113,8 @@ class Worker:
         settings = self._settings.copy()
         host, _, port = (settings.get("admin") or "").rpartition(":")
         if port.isdecimal() and int(port):
-            settings["admin"] = f"{host}:{int(port) + PORTS_PER_RANK * self._rank}"
+            place = self._data_parallel_index * self._engine.ranks + self._rank
+            settings["admin"] = f"{host}:{int(port) + PORTS_PER_RANK * place}"
         if self._source:
             handlers = Prefill(self._source, self._layout, self._leases).handlers()
             server = AsyncEndpoint(self._engine.address(self._rank), handlers, **settings)
