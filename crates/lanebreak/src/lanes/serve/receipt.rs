@@ -49,7 +49,7 @@ impl Receipt {
             bundle: request.bundle.clone(),
             index: request.index,
             queued,
-            countdown: Countdown { left: request.bundle.deadline - now + START_TIME + copy_time, next_tick: now + TICK }.into(),
+            countdown: Countdown { left: START_TIME + copy_time, next_tick: now + TICK }.into(),
             this: this.clone(),
             is_sent: false.into(),
         });
