@@ -8,7 +8,7 @@ Users see: If a server's IP address passes to another server with the same key w
 
 What to do: Use [certificates](../../../docs/certificates.md#identities), with which a call checks the name. Or give [each service its own key](../../../docs/roles.md#a-key-for-each-service). A server of another service then refuses the calls.
 
-Proof: A server that restarts at its old address must get calls at once. A different server at that address shows the caller the same things: the same DNS answer, a new process and the right key.
+Proof: A server that restarts at its old address must get calls at once. A different server at that address shows the caller the same things: the same DNS answer, a new process and the right key. That holds only while servers are not told their own names. A certificate tells them, and a shared key does not.
 
 Other tools: Plain TCP also connects to whoever has the address. TLS refuses only if the two servers have different certificates, which is like giving them different keys.
 
@@ -29,6 +29,14 @@ A standby that has an address on an interface cannot know when the routers began
 | Doubt every successor whose host's name differs | Not built. A container that is made anew has a new host name and often its old address, so each such restart would cost 30 s |
 | Wait out the TTL after every restart | Not built. It breaks P161 for every name |
 | A setting that tells a server its names | Not built. It leaves the default as it is |
+
+An independent review pointed out that the proof assumes that a server cannot know its names. The proof now says so. Its cure is the setting above. Three sources of a server's names that need no setting were thought through, and not built:
+
+| The server | Fails because |
+|---|---|
+| Looks up the name that the caller has dialled | Its resolver has the same stale record |
+| Looks up its own address in reverse | Few zones have such records, and a service's name is not among them. It would refuse good callers |
+| Compares the name with its host's | That is the first row above, which was built |
 
 Services with [a key each](../../../docs/roles.md#a-key-for-each-service) never reach each other's servers.
 

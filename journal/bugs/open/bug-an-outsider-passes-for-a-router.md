@@ -8,7 +8,7 @@ Users see: An attacker who can see a caller's packets, and deliver copies to the
 
 What to do: Have the network drop packets with forged source addresses.
 
-Proof: A NAT also delivers the caller's packets from another address, and callers behind a NAT must work. Until one of the caller's own packets arrives, the server receives the same packets in both cases.
+Proof: A NAT also delivers the caller's packets from another address, and callers behind a NAT must work. Until one of the caller's own packets arrives, the server receives the same packets in both cases. That holds only while nobody tells an endpoint that its network has no NAT, and there is no such setting.
 
 Other tools: QUIC has the same limit: see RFC 9000, section 9.3.3.
 
@@ -39,6 +39,9 @@ Such a router and such an outsider send the same packets. To shut out the one is
 Three more ways were thought through, and not built. A challenge proves nothing, since this outsider sees what goes to the forged address, and the welcome is one already.
 A cap on what an untied session is sent, by what it has sent, would fail every response through a relay that is much longer than its request.
 To tie the welcomes of an alias too would make each new session through a relay wait 100 ms, and leave the outsider that has such a lead.
+
+An independent review pointed out that the proof assumes NAT, and the proof now says so. Its cure is a setting that forbids NAT. As the default, that would refuse every caller behind NAT, against P131, P132 and P224, and every pod whose node masquerades.
+Nothing that an endpoint can see stands in for the setting: a first translated packet is just what the outsider sends, and a NAT may appear at any time. So it was not built.
 
 ## Test
 
