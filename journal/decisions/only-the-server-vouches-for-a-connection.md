@@ -28,5 +28,6 @@ The kernel's timers stay. With no proxy they find a break in 0.45 s, a little so
 | All connections, short calls | Every call fails, for 100 s and more | None fails. The call that meets it takes 0.6 s |
 | The further connections, a call of 20 MB | It fails | It succeeds |
 | The connection for pages | No page arrives in 30 s | Pages arrive again |
+| No path from the proxy to the server, for 15 s | Calls fail for 11 s more, by the review | The last failure began 0.65 s after the path was back, in one run |
 
-A server of 0.2.0 drops the echo as a damaged packet. The wire stays at version 4, since calls still succeed with it.
+A server of 0.2.0 drops the echo as a damaged packet. The wire stays at version 4, since calls still succeed with it: none of 1,255 calls of 100 B to 8 MB failed, and the slowest took 0.08 s. With a new server those loads opened no connection.
