@@ -9,14 +9,20 @@ from collections.abc import Callable, Coroutine, Generator, Iterable
 from types import MethodType
 from typing import Any, TypeVar
 
-from ._native import Lent, lent_in, return_unsent, snapshot, snapshot_call, snapshot_source
+from ._native import Reservation, reserve, return_unsent, snapshot, snapshot_call, snapshot_source
 
 T = TypeVar("T")
 
 
 def snapshot_calls(calls: Iterable[T]) -> list[T]:
     """A step's calls, each with its request as it was when the iterable gave it."""
-    return list(map(snapshot_call, calls))
+    taken: list[T] = []
+    try:
+        taken.extend(map(snapshot_call, calls))
+    except BaseException:
+        return_unsent(taken, was_tried=False)
+        raise
+    return taken
 
 
 # By the name of the parameter that has a method's messages.
@@ -46,34 +52,31 @@ class TakingMessages(functools.partial[Coroutine[Any, Any, T]]):
                 arguments[position] = _SNAPSHOTS[name](arguments[position])
             elif name in keywords:
                 keywords[name] = _SNAPSHOTS[name](keywords[name])
-        lent = lent_in((*arguments, *keywords.values()))
-        if not lent:
+        reservation = reserve((*arguments, *keywords.values()))
+        if reservation is None:
             return self.func(*arguments, **keywords)
-        return _Lending(self.func(*arguments, **keywords), lent)
+        return _Lending(self.func(*arguments, **keywords), reservation)
 
 
 class _Lending(Coroutine[Any, Any, T], Generator[Any, Any, T]):
-    def __init__(self, inner: Coroutine[Any, Any, T], lent: list[Lent]) -> None:
-        self._inner, self._unsent = inner, lent
+    """Keeps its messages reserved until its first step has handed them to their calls."""
+
+    def __init__(self, inner: Coroutine[Any, Any, T], reservation: Reservation) -> None:
+        self._inner, self._reservation = inner, reservation
 
     def send(self, value: Any, /) -> Any:
-        self._unsent = []
-        return self._inner.send(value)
+        try:
+            return self._inner.send(value)
+        finally:
+            self._reservation.end()
 
     def throw(self, *error: Any) -> Any:
-        self._give_back()
+        self._reservation.end()
         return self._inner.throw(*error)
 
     def close(self) -> None:
-        self._give_back()
+        self._reservation.end()
         self._inner.close()
 
     def __await__(self) -> Generator[Any, Any, T]:
         return self
-
-    def _give_back(self) -> None:
-        unsent, self._unsent = self._unsent, []
-        if unsent:
-            return_unsent(unsent, was_tried=False)
-
-    __del__ = _give_back

@@ -24,6 +24,7 @@ __all__ = [
     "Pages",
     "Queue",
     "Request",
+    "Reservation",
     "Responder",
     "RoleGuard",
     "Service",
@@ -38,10 +39,10 @@ __all__ = [
     "collect_log",
     "folder_id",
     "generate_key",
-    "lent_in",
     "next_log_line",
     "prepare_for_exit",
     "release_returned_buffer",
+    "reserve",
     "return_unsent",
     "run_command",
     "snapshot",
@@ -69,10 +70,10 @@ def generate_key() -> str:
 
 def run_command(arguments: Sequence[str]) -> int: ...
 def collect_log(wanted: str | None) -> None: ...
-def lent_in(arguments: object) -> list[Lent]: ...
 def next_log_line() -> tuple[int, str]: ...
 def prepare_for_exit() -> None: ...
 def release_returned_buffer() -> None: ...
+def reserve(arguments: object) -> Reservation | None: ...
 def return_unsent(arguments: object, was_tried: bool) -> None: ...
 def snapshot(message: Message | None) -> Message | None: ...
 def snapshot_call(call: _T) -> _T: ...
@@ -171,6 +172,10 @@ class MemoryStore:
         """An object, if all of it is here."""
     def remove(self, name: str) -> memoryview | None:
         """Takes an object away, and so makes room for others."""
+
+@final
+class Reservation:
+    def end(self) -> None: ...
 
 @final
 class Responder:

@@ -46,7 +46,7 @@ mod native {
         folder_id::folder_id,
         fork::this_process,
         inbox::{Inbox, Taken},
-        loan::{lent_in, release_returned_buffer, return_unsent},
+        loan::{Reservation, release_returned_buffer, reserve, return_unsent},
         log::{collect_log, next_log_line},
         operation::Operation,
         pages::{Lent, Pages},

@@ -79,6 +79,49 @@ def test_a_message_comes_back_from_a_call_with_an_argument_of_the_wrong_type(cli
     check_returned_once(returned, client)
 
 
+def test_a_message_that_a_step_sends_three_times_comes_back_once(client, peer):
+    returned = []
+    lent = Lent(bytearray(100_000), lambda: returned.append(None))
+    assert client.step([(peer.address, "echo", lent)] * 3) == [bytes(100_000)] * 3
+    check_returned_once(returned, client)
+
+
+@pytest.mark.parametrize("second_has_started", [True, False])
+def test_a_message_of_two_calls_comes_back_after_the_later(client, peer, second_has_started):
+    async def main():
+        returned, may_answer = [], asyncio.Event()
+
+        async def slow(request):
+            await may_answer.wait()
+            return request.body
+
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0", {"slow": slow}) as endpoint:
+            lent = Lent(bytearray(100_000), lambda: returned.append(None))
+            first, second = endpoint.call(peer.address, "echo", lent), endpoint.call(endpoint.address, "slow", lent)
+            if second_has_started:
+                second = asyncio.create_task(second)
+            await first
+            assert not returned
+            may_answer.set()
+            await second
+            check_returned_once(returned, client)
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("kind", [lanebreak.Endpoint, lanebreak.AsyncEndpoint])
+@pytest.mark.parametrize("method", ["step", "arrivals"])
+def test_a_message_comes_back_from_a_step_whose_generator_raises(client, kind, method):
+    def calls():
+        yield client.address, "echo", Lent(bytearray(100_000), lambda: returned.append(None))
+        raise LookupError
+
+    returned = []
+    with contextlib.closing(kind("127.0.0.1:0")) as endpoint, pytest.raises(LookupError):
+        getattr(endpoint, method)(calls())
+    check_returned_once(returned, client)
+
+
 def test_a_server_that_closes_amid_long_responses_returns_them_all(client):
     value, lent, returned = bytes(4 << 20), [], []
 
