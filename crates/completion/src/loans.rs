@@ -83,7 +83,8 @@ impl<K: Default + Send + Sync + 'static> Loans<K> {
 }
 
 impl<K> Loans<K> {
-    /// Fails if any response but its `own` would overwrite `request`. Its own begins only once it has arrived.
+    /// Fails if any response but its `own` would overwrite `request`. Its own begins only once it has arrived, and a call
+    /// that may be sent again after that has a copy.
     /// Responses are numbered from 0, in the order in which their memory was lent.
     pub fn check_request(&self, request: &Payload, own: Option<usize>) -> Result<(), Overlap> {
         if request
@@ -158,6 +159,7 @@ impl AsMut<[u8]> for Writable {
 /// The memory for one response. A call ends only when it has been dropped, so that must not wait for another thread.
 pub struct Room(Scatter<Writable>);
 
+#[deny(clippy::missing_trait_methods, reason = "a wrapper passes every method on")]
 impl ReceiveBuffer for Room {
     fn capacity_bytes(&mut self) -> usize {
         self.0.capacity_bytes()

@@ -61,11 +61,11 @@ pub(crate) fn submit(
     names: &Names,
     partition: &Partition,
     peers: [Peer<'_>; 2],
-    mut call: NewCall,
+    call: NewCall,
     ending: Ending,
 ) -> Option<Arc<Name>> {
     if let Peer::Name(text) = peers[0] {
-        names.keep_second_try(text, partition, ending.slot(), Some(&mut call));
+        names.keep_second_try(text, partition, ending.slot(), Some(&call));
     }
     let (slot, until) = (ending.slot().clone(), call.issued + call.timeout / 2);
     let waiting = Arc::new(Waiting {

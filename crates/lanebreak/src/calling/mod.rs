@@ -4,6 +4,7 @@ pub(crate) mod arrivals;
 pub(crate) mod call;
 pub(crate) mod found;
 pub(crate) mod hedged;
+pub(crate) mod kept_call;
 pub(crate) mod names;
 pub(crate) mod peer;
 pub(crate) mod quorum;

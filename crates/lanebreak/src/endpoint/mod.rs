@@ -25,7 +25,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanebreak_proto::{Keys, MAX_TIMEOUT, Method, NewCall, Time};
+use lanebreak_proto::{Keys, MAX_MESSAGE_BYTES, MAX_TIMEOUT, Method, NewCall, Time};
 use tracing::Span;
 
 use crate::base::metadata;
@@ -36,7 +36,7 @@ use crate::calling::names::{Names, SecondTry};
 use crate::calling::service::Attempt;
 use crate::endpoint::patience::Patience;
 use crate::lanes::express::{Command, Lanes, Partition, dialled};
-use crate::lanes::memory::Lent;
+use crate::lanes::memory::{Loan, overlaps};
 use crate::lanes::roles::RoleGuard;
 use crate::lanes::serve::Routes;
 use crate::lanes::settings::Settings;
@@ -161,17 +161,22 @@ impl Endpoint {
         peer: impl ToPeer,
         method: impl Into<Method>,
         request: impl Into<Payload>,
-        buffer: B,
+        mut buffer: B,
     ) -> Call<(B, usize)> {
         let mut call = self.new_call(method.into(), request.into());
         let slot = Slot::until(call.issued + call.timeout);
-        call.into = Some(Box::new(Lent::new(buffer, slot.clone(), self.inner.lanes.workers.clone())));
+        // Only an idempotent call is sent again after its response has begun, and a short request is a copy already.
+        let long_lengths = self.inner.lanes.settings.config.tuning.short_bytes + 1..=MAX_MESSAGE_BYTES;
+        if call.idempotent && long_lengths.contains(&call.body.len()) && overlaps(&mut buffer, &call.body) {
+            call.body = call.body.pieces().concat().into();
+        }
+        call.into = Some(Loan::begin(buffer, &slot, self.inner.lanes.workers.clone()));
         self.submit(
             self.inner.lanes.caller_for(|| peer.to_peer().hashed(), &mut call),
             peer.to_peer(),
             slot,
             Some(call),
-            |_, slot| Lent::reclaim(slot),
+            |_, slot| Loan::reclaim(slot),
         )
     }
 
@@ -223,7 +228,7 @@ impl Endpoint {
             };
             let span = spans::call(peer, &call);
             if let Some(name) = name.as_ref().filter(|_| lanes.keyring.has_certificate()) {
-                SecondTry::keep(name, &partition, &slot, Some(&mut call));
+                SecondTry::keep(name, &partition, &slot, Some(&call));
             }
             name.inspect(|name| slot.report_to(name));
             call.backup = second.map(|second| second.give_to(&slot, true, lanes));

@@ -23,6 +23,14 @@ impl Buffer for Pages {
         self.bytes.chunks_mut(self.page_bytes).take(if self.can_be_cut { usize::MAX } else { 1 }).collect()
     }
 
+    fn is_lent(&self) -> bool {
+        false
+    }
+
+    fn is_plain(&self) -> bool {
+        false
+    }
+
     fn finish(self: Box<Self>, length: usize) -> Bytes {
         Box::new(self.bytes).finish(length)
     }

@@ -70,3 +70,39 @@ fn a_call_that_has_moved_to_a_successor_still_fails_fast() {
         assert_eq!(network.finish(call), Err(Failure::NotExecuted(Refusal::Unreachable)));
     }
 }
+
+/// Rule R6. The server answers nothing, so the other calls keep its window full.
+#[test]
+fn an_urgent_call_and_a_long_poll_pass_a_full_window_after_they_have_been_held() {
+    for (urgent, held_ms) in [(true, 0), (false, 1_000)] {
+        let (mut network, _) = with_held_calls(0);
+        network.echo(0, 2, 10);
+        LOOKED_UP_AT.set(Time(0));
+        let call = NewCall { urgent, held_ms, ..network.new_call(1, ECHO, payload(10)) };
+        let (_, handle) = network.start(0, call);
+        network.run(10 * MS);
+        LOOKED_UP_AT.set(Time::NEVER);
+        network.hosts[2].frozen = true;
+        network.start_step(0, (0..5_000).map(|_| network.new_call(2, HOLD, payload(10))).collect());
+        network.run(MS / 10);
+        let before = network.sent.len();
+        network.hosts[0].express.release(network.now, handle, Ok(address(2)));
+        network.run(MS / 10);
+        assert_eq!(network.sent.len() - before, 1, "urgent: {urgent}");
+    }
+}
+
+/// Rule R6.
+#[test]
+fn an_urgent_call_does_not_join_a_bundle_that_waits_for_its_window() {
+    let mut network = Network::new(2);
+    network.echo(0, 1, 10);
+    network.hosts[1].frozen = true;
+    network.start_step(0, (0..5_000).map(|_| network.new_call(1, HOLD, payload(10))).collect());
+    network.run(MS / 10);
+    let before = network.sent.len();
+    network.start(0, NewCall { urgent: true, ..network.new_call(1, ECHO, payload(10)) });
+    network.run(MS / 10);
+    let lengths = Vec::from_iter(network.sent[before..].iter().map(|packet| packet.bytes.len()));
+    assert!(matches!(lengths[..], [..200]), "it leaves at once, and alone: {lengths:?}");
+}

@@ -208,6 +208,7 @@ impl Network {
             backup: None,
             fail_fast: false,
             movable: false,
+            has_standby: false,
             doubts_backup: false,
             needs_member_now: false,
             held_ms: 0,

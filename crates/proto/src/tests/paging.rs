@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::crossed::OneRunAtATime;
 use super::network::*;
 use crate::wire::kind;
 use crate::*;
@@ -398,4 +399,54 @@ fn a_lent_response_is_given_back_though_its_acknowledgement_is_lost() {
         network.run(200 * MS);
         assert_eq!(Arc::strong_count(&lent), 1, "it is still lent: {answered}, {shares_bundle}");
     }
+}
+
+/// Rule D3. A server may reuse a lent response after two seconds, and one that wakes from a pause may still send it. A caller that wakes
+/// with it reads its socket before it fires its timers.
+#[test]
+fn a_response_that_arrives_two_seconds_after_its_call_was_made_is_not_taken() {
+    for is_page in [true, false] {
+        for (pause, is_taken) in [(1_800 * MS, true), (2_000 * MS, false)] {
+            let mut network = if is_page { network_that_expects(1, PAGE) } else { Network::new(2) };
+            let is_data = |packet: &Packet| !packet.is_callers && packet.bytes.len() > 500;
+            network.script = Box::new(move |packet| if is_data(packet) { Vec::new() } else { on_time() });
+            let (call, _) = pull(&mut network, 1, 0, PAGE);
+            network.run_until(network.now + 10 * MS, |it| !it.executed.is_empty());
+            let response = Answer::Response(payload(PAGE).into());
+            network.hosts[1].express.answer(network.now, network.executed[0].1.id, response);
+            network.run(MS / 2);
+            network.hosts.iter_mut().for_each(|host| host.frozen = true);
+            network.run(pause);
+            let (now, caller) = (network.now, &mut network.hosts[0]);
+            for packet in network.sent.iter().filter(|packet| is_data(packet)) {
+                let addresses @ Addresses { from, to } = packet.addresses();
+                match to == address(0) {
+                    true => caller.express.handle_packet(now, from, to, &packet.bytes),
+                    false => caller.bulk.handle_packet(now, addresses, &packet.bytes, false),
+                }
+            }
+            caller.frozen = false;
+            assert_eq!(network.finish(call).is_ok(), is_taken, "a page: {is_page}, after {pause:?}");
+        }
+    }
+}
+
+/// A pull gets its credit just after its session has gone stale, and so waits for a welcome. Further calls may join its bundle meanwhile.
+#[test]
+fn no_page_is_written_to_a_buffer_that_is_not_plain() {
+    let mut network = network_that_expects(2, PAGE);
+    network.echo(0, 1, 10);
+    network.run(740 * MS);
+    network.echo(0, 2, 10);
+    network.hosts.iter_mut().skip(1).for_each(|host| host.frozen = true);
+    (0..40).for_each(|_| _ = pull(&mut network, 2, 0, PAGE));
+    network.run(MS);
+    let (issued, (plain, _)) = (network.now, pull(&mut network, 1, 0, PAGE));
+    network.run(100 * MS);
+    let into = Some(Box::new(OneRunAtATime(vec![0; PAGE])) as Box<dyn Buffer>);
+    let (other, _) = network.start(0, NewCall { into, issued, ..network.new_call(1, HOLD, Bytes::new()) });
+    network.hosts[1].frozen = false;
+    serve(&mut network, &[plain, other], &[PAGE], Duration::ZERO);
+    assert!([plain, other].into_iter().all(|call| network.finish(call) == Ok(page(0, PAGE))));
+    assert_eq!(counters(&network).pages_received, 1);
 }

@@ -97,6 +97,7 @@ impl Application {
                 backup: script.workload.trace[row].backup.map(address_of),
                 fail_fast: script.options.fail_fast,
                 movable: false,
+                has_standby: false,
                 doubts_backup: false,
                 needs_member_now: false,
                 held_ms: 0,

@@ -95,7 +95,19 @@ impl Buffer for Paged {
         self.room.window(range)
     }
 
+    fn runs(&mut self) -> Vec<&mut [u8]> {
+        Vec::new()
+    }
+
     fn prefetch(&mut self, _: Range<usize>) {}
+
+    fn is_lent(&self) -> bool {
+        false
+    }
+
+    fn is_plain(&self) -> bool {
+        false
+    }
 
     fn finish(self: Box<Self>, length: usize) -> Bytes {
         self.room.finish(length)
@@ -116,7 +128,19 @@ impl Buffer for Sink {
         &mut self.0
     }
 
+    fn runs(&mut self) -> Vec<&mut [u8]> {
+        Vec::new()
+    }
+
     fn prefetch(&mut self, _: Range<usize>) {}
+
+    fn is_lent(&self) -> bool {
+        false
+    }
+
+    fn is_plain(&self) -> bool {
+        false
+    }
 
     fn finish(self: Box<Self>, length: usize) -> Bytes {
         // Never touched, so it takes no memory.

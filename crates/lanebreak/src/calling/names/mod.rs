@@ -57,10 +57,10 @@ impl Names {
         &self,
         text: &str,
         partition: &Partition,
-        mut call: Option<NewCall>,
+        call: Option<NewCall>,
         ending: Ending,
     ) -> Option<Arc<Name>> {
-        self.keep_second_try(text, partition, ending.slot(), call.as_mut());
+        self.keep_second_try(text, partition, ending.slot(), call.as_ref());
         let partition = partition.clone();
         self.find(text, ending.slot().deadline(), ending.slot().clone(), move |found| match found {
             Ok(found) => partition.call(found.give_to(ending.slot(), false, partition.lanes()), call, ending),
@@ -69,13 +69,7 @@ impl Names {
     }
 
     /// Lets a call by name go on if it meets the wrong server's certificate.
-    pub fn keep_second_try(
-        &self,
-        text: &str,
-        partition: &Partition,
-        slot: &Slot,
-        call: Option<&mut NewCall>,
-    ) {
+    pub fn keep_second_try(&self, text: &str, partition: &Partition, slot: &Slot, call: Option<&NewCall>) {
         if self.lanes.keyring.has_certificate()
             && let Ok(name) = self.name(text)
         {

@@ -8,28 +8,22 @@ use std::sync::Arc;
 use lanebreak_proto::{Doubt, Failure, NewCall, Refusal};
 
 use super::Name;
-use crate::calling::service::returning_buffer::{self, Home};
+use crate::calling::kept_call::KeptCall;
 use crate::lanes::express::{Partition, dialled};
 use crate::lanes::slot::{Ending, Failover, Retry, Slot};
 
 pub(crate) struct SecondTry {
     name: Arc<Name>,
     partition: Partition,
-    /// Without its buffer. `None` only opens the session.
-    call: Option<NewCall>,
-    buffer: Option<Arc<Home>>,
+    /// `None` only opens the session.
+    kept: Option<KeptCall>,
 }
 
 impl SecondTry {
     /// Leaves a copy of `call` with its slot.
-    pub fn keep(name: &Arc<Name>, partition: &Partition, slot: &Slot, mut call: Option<&mut NewCall>) {
-        let buffer = call.as_mut().and_then(|call| {
-            let home = Arc::new(Home::new(Some(call.into.take()?)));
-            call.into = returning_buffer::lend(&home);
-            Some(home)
-        });
-        let call = call.map(|call| NewCall { body: call.body.clone(), into: None, ..*call });
-        slot.keep(Box::new(Self { name: name.clone(), partition: partition.clone(), call, buffer }));
+    pub fn keep(name: &Arc<Name>, partition: &Partition, slot: &Slot, call: Option<&NewCall>) {
+        let kept = call.map(|call| KeptCall::copy_of(call, slot));
+        slot.keep(Box::new(Self { name: name.clone(), partition: partition.clone(), kept }));
     }
 }
 
@@ -44,21 +38,18 @@ impl Retry for SecondTry {
         let (name, clock) = (self.name.clone(), self.partition.lanes().clock);
         name.report(peer, &failure);
         let needs_lookup = name.find(clock, slot.deadline(), slot, move |found| {
-            let Self { partition, call, buffer, .. } = *self;
-            let into = buffer.as_ref().and_then(returning_buffer::lend);
-            match found
-                .ok()
-                .filter(|found| dialled(found.address) != peer && into.is_some() == buffer.is_some())
-            {
-                Some(found) => {
+            let Self { partition, kept, .. } = *self;
+            // This drops `kept`, so whatever the caller has lent is free before it hears of the end.
+            let next_try = |found| match kept {
+                Some(mut kept) => Some((found, Some(kept.next_try(ending.slot(), partition.lanes())?))),
+                None => Some((found, None)),
+            };
+            match found.ok().filter(|found| dialled(found.address) != peer).and_then(next_try) {
+                Some((found, call)) => {
                     let address = found.give_to(ending.slot(), false, partition.lanes());
-                    partition.call(address, call.map(|call| NewCall { into, ..call }), ending);
+                    partition.call(address, call, ending);
                 }
-                None => {
-                    // Whatever the caller has lent is free before it hears of the end.
-                    drop((call, buffer, into));
-                    ending.end(Err(failure));
-                }
+                None => ending.end(Err(failure)),
             }
         });
         if needs_lookup {

@@ -12,7 +12,7 @@ use lanebreak_proto::{Doubt, Failure, NewCall, Refusal, Timing};
 
 use super::choice::{Choice, Destination, Obstacle};
 use super::keeper::Probe;
-use super::returning_buffer::{self, Home};
+use crate::calling::kept_call::KeptCall;
 use crate::lanes::express::Partition;
 use crate::lanes::slot::{Ending, Retry};
 
@@ -22,9 +22,8 @@ const TOO_LATE_PARTS: u32 = 16;
 pub(crate) struct Attempt {
     choice: Choice,
     pub(super) partition: Partition,
-    /// The call, without its buffer. Its peer is that of the latest try.
-    call: NewCall,
-    buffer: Option<Arc<Home>>,
+    /// Its peer is that of the latest try.
+    kept: KeptCall,
     /// The index that the latest try's member had.
     member: usize,
     load: Option<Arc<()>>,
@@ -44,22 +43,13 @@ impl Attempt {
     pub fn begin(
         choice: &Choice,
         partition: &Partition,
-        mut call: NewCall,
+        call: NewCall,
         ending: Ending,
     ) -> Option<(NewCall, Ending)> {
-        let buffer = call.into.take().map(|buffer| Arc::new(Home::new(Some(buffer))));
         let (ours, partition) = (choice.for_call(&call), partition.clone());
-        match Box::new(Self {
-            choice: ours,
-            partition,
-            call,
-            buffer,
-            member: 0,
-            load: None,
-            untrusted_at: None,
-        })
-        .advance(ending)
-        {
+        let kept = KeptCall::new(call, ending.slot());
+        let attempt = Self { choice: ours, partition, kept, member: 0, load: None, untrusted_at: None };
+        match Box::new(attempt).advance(ending) {
             Progress::Ready(call, ending) => return Some((call, ending)),
             Progress::Waiting(attempt, ending) => choice.service.0.keeper.hold(attempt, ending),
             Progress::Ended => {}
@@ -76,7 +66,7 @@ impl Attempt {
         }
         self.choice.service.0.keeper.note_caller(&self.partition);
         let members = self.choice.service.read();
-        let tries_suspects = self.call.fail_fast && !self.call.needs_member_now;
+        let tries_suspects = self.kept.call.fail_fast && !self.kept.call.needs_member_now;
         let obstacle = match self.choice.choose(&members, Some(self.partition.lanes()), tries_suspects) {
             Ok(destination) => {
                 drop(members);
@@ -87,8 +77,9 @@ impl Attempt {
             }
             Err(obstacle) => obstacle,
         };
-        let gives_up =
-            !matches!(obstacle, Obstacle::Away(_)) || self.call.needs_member_now || self.is_out_of_time();
+        let gives_up = !matches!(obstacle, Obstacle::Away(_))
+            || self.kept.call.needs_member_now
+            || self.is_out_of_time();
         let error = gives_up.then(|| self.choice.error(&members, &obstacle));
         drop(members);
         match error {
@@ -122,14 +113,12 @@ impl Attempt {
     fn send_to(mut self: Box<Self>, destination: Destination, ending: Ending) -> Progress {
         let (Destination { member, peer, backup, is_backup_avoided, load, is_last_resort }, lanes) =
             (destination, self.partition.lanes());
-        let into = self.buffer.as_ref().and_then(returning_buffer::lend);
-        // A bulk thread may still have the buffer, if the last try's response had begun to arrive.
-        if into.is_some() != self.buffer.is_some() {
+        let Some(call) = self.kept.next_try(ending.slot(), lanes) else {
             return match self.is_out_of_time() || lanes.is_closed() {
                 true => self.fail(ending, Failure::NotExecuted(Refusal::Unreachable)),
                 false => Progress::Waiting(self, ending),
             };
-        }
+        };
         let peer = peer.give_to(ending.slot(), false, lanes);
         let Some((peer, ending)) = lanes.address_call(peer, ending) else { return Progress::Ended };
         let backup = backup.filter(|backup| lanes.can_reach(backup.address));
@@ -137,14 +126,13 @@ impl Attempt {
         let call = NewCall {
             peer,
             backup,
-            into,
-            body: self.call.body.clone(),
             movable: !is_last_resort,
+            has_standby: backup.is_some() && call.into.is_some(),
             doubts_backup: is_backup_avoided,
-            ..self.call
+            ..call
         };
         if !is_last_resort {
-            (self.member, self.call.peer, self.load) = (member, peer, load);
+            (self.member, self.kept.call.peer, self.load) = (member, peer, load);
             ending.slot().keep(self);
         }
         Progress::Ready(call, ending)
@@ -167,7 +155,7 @@ impl Attempt {
     }
 
     fn is_out_of_time(&self) -> bool {
-        let NewCall { issued, timeout, .. } = self.call;
+        let NewCall { issued, timeout, .. } = self.kept.call;
         self.partition.lanes().clock.now() >= issued + timeout - timeout / TOO_LATE_PARTS
     }
 }
@@ -176,7 +164,8 @@ impl Retry for Attempt {
     /// Takes the refusal of the latest try. The call ends with it, unless another try may fare better.
     fn on_refusal(mut self: Box<Self>, refusal: Refusal, ending: Ending) {
         // A held call may have followed its member to another address.
-        let (service, peer) = (self.choice.service.clone(), ending.slot().peer().unwrap_or(self.call.peer));
+        let (service, peer) =
+            (self.choice.service.clone(), ending.slot().peer().unwrap_or(self.kept.call.peer));
         let goes_on = match refusal {
             // The member has left that address.
             Refusal::Unresolved(_) => true,
@@ -200,11 +189,11 @@ impl Retry for Attempt {
 
     /// Only an idempotent call goes on.
     fn on_doubt(self: Box<Self>, doubt: Doubt, ending: Ending) {
-        if !self.call.idempotent || self.is_out_of_time() {
+        if !self.kept.call.idempotent || self.is_out_of_time() {
             drop(self);
             return ending.end(Err(Failure::Unknown(doubt)));
         }
-        let (service, peer) = (&self.choice.service, ending.slot().peer().unwrap_or(self.call.peer));
+        let (service, peer) = (&self.choice.service, ending.slot().peer().unwrap_or(self.kept.call.peer));
         if doubt == Doubt::Silent {
             service.0.keeper.avoid(service, peer, &Refusal::Unreachable, Probe::new(self.partition.clone()));
         }

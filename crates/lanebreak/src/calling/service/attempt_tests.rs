@@ -1,6 +1,7 @@
 use lanebreak_proto::{MAX_TIMEOUT, Method};
 
 use super::*;
+use crate::lanes::memory::Loan;
 use crate::lanes::slot::Slot;
 use crate::{Bytes, Endpoint, Service};
 
@@ -11,13 +12,14 @@ fn a_call_waits_for_the_buffer_that_its_last_try_still_has() {
     let (partition, now) = (endpoint.lanes().caller(), endpoint.lanes().clock.now());
     // The call is made a minute from now, so that no stall of the machine uses up its time.
     let issued = now + 30 * MAX_TIMEOUT;
-    let call = NewCall::new(endpoint.address(), Method::named("get"), Bytes::new().into(), issued);
-    let home = Arc::new(Home::new(Some(Box::new(vec![0; 8]))));
-    let last_try = returning_buffer::lend(&home);
-    let (choice, buffer) = (service.any().for_call(&call), Some(home));
-    let attempt = Attempt { choice, partition, call, buffer, member: 0, load: None, untrusted_at: None };
-
     let ending = Ending::new(Slot::until(issued + MAX_TIMEOUT));
+    let last_try = NewCall {
+        into: Some(Loan::begin(vec![0; 8], ending.slot(), endpoint.lanes().workers.clone())),
+        ..NewCall::new(endpoint.address(), Method::named("get"), Bytes::new().into(), issued)
+    };
+    let (choice, kept) = (service.any().for_call(&last_try), KeptCall::copy_of(&last_try, ending.slot()));
+    let attempt = Attempt { choice, partition, kept, member: 0, load: None, untrusted_at: None };
+
     let Progress::Waiting(attempt, ending) = Box::new(attempt).advance(ending) else {
         panic!("it did not wait")
     };

@@ -22,7 +22,6 @@ mod lookup;
 mod members;
 mod placement;
 mod resolving;
-pub(crate) mod returning_buffer;
 mod roles;
 #[cfg(feature = "dns")]
 mod srv;

@@ -1,4 +1,4 @@
-//! Where long messages arrive: in a buffer from the [pool], or in one that the caller has [lent].
+//! Where long messages arrive: in a buffer from the [pool], or in one that the caller has [lent](loan).
 //!
 //! Freeing a large buffer stalls a thread for milliseconds, so workers do all freeing.
 //!
@@ -6,7 +6,7 @@
 //! queue behind it for the memory lock. Small pages spread the same cost over the packets that fill them.
 
 mod blocks;
-mod lent;
+mod loan;
 mod pool;
 mod receive_buffer;
 
@@ -16,8 +16,9 @@ use bytes::Bytes;
 use lanebreak_proto::{Buffer, Memory, Payload};
 
 use self::blocks::new_block;
-pub(crate) use self::lent::Lent;
+pub(crate) use self::loan::Loan;
 pub use self::pool::{Block, BufferPool, Pooled};
+pub(crate) use self::receive_buffer::overlaps;
 pub use self::receive_buffer::{ReceiveBuffer, Scatter};
 use crate::base::workers::Workers;
 
@@ -62,6 +63,14 @@ impl Buffer for Pooled {
 
     fn runs(&mut self) -> Vec<&mut [u8]> {
         vec![self.as_mut()]
+    }
+
+    fn is_lent(&self) -> bool {
+        false
+    }
+
+    fn is_plain(&self) -> bool {
+        true
     }
 
     fn finish(mut self: Box<Self>, length: usize) -> Bytes {

@@ -1,8 +1,12 @@
 //! A caller's own memory for a response: one buffer, or many.
 
-use lanebreak_proto::PieceEnds;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use lanebreak_proto::{Payload, PieceEnds};
 
 /// Memory that a response can be written into: anything that is `AsMut<[u8]>`, or a [`Scatter`] of such buffers.
+///
+/// A type that wraps another `ReceiveBuffer` should pass on all four methods. The defaults are right for any buffer, but slower.
 pub trait ReceiveBuffer: Send + 'static {
     /// The longest response that fits. It must not change during a call.
     fn capacity_bytes(&mut self) -> usize;
@@ -92,4 +96,24 @@ impl<B: AsMut<[u8]> + Send + 'static> ReceiveBuffer for Scatter<B> {
     fn runs(&mut self) -> Vec<&mut [u8]> {
         self.buffers.iter_mut().map(B::as_mut).collect()
     }
+}
+
+/// Whether a response in `buffer` could overwrite any byte of `request`. A buffer that panics is taken to.
+pub(crate) fn overlaps(buffer: &mut impl ReceiveBuffer, request: &Payload) -> bool {
+    let list_runs = || {
+        let (capacity, mut offset, mut runs) = (buffer.capacity_bytes(), 0, Vec::new());
+        while offset < capacity {
+            let run = buffer.run_at(offset);
+            assert!(!run.is_empty(), "`run_at` must give at least one byte below the capacity");
+            offset += run.len();
+            runs.push(run.as_ptr_range());
+        }
+        runs
+    };
+    let Ok(mut runs) = catch_unwind(AssertUnwindSafe(list_runs)) else { return true };
+    runs.sort_unstable_by_key(|run| run.start);
+    request.pieces().iter().map(|piece| piece.as_ptr_range()).any(|piece| {
+        let first_to_end_later = runs.partition_point(|run| run.end <= piece.start);
+        runs.get(first_to_end_later).is_some_and(|run| run.start < piece.end)
+    })
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use lanebreak_proto::{Doubt, Failure, Refusal, RoleId, Time, Timing};
+use lanebreak_proto::{Buffer, Doubt, Failure, Refusal, RoleId, Time, Timing};
 
 use super::{Ending, Record, Slot, Waiter};
 use crate::CallError;
@@ -29,6 +29,12 @@ pub(crate) trait Retry: Send {
     fn on_backups_answer(&self);
 }
 
+/// The owner of a caller's buffer.
+pub(crate) trait Lender: Send + Sync {
+    /// The buffer for another try of the call in `slot`. `None` if the last try still has it.
+    fn lend(self: Arc<Self>, slot: &Slot) -> Option<Box<dyn Buffer>>;
+}
+
 /// Each pair is for the peer, and then for its backup.
 #[derive(Default)]
 pub(super) struct Extras {
@@ -49,8 +55,10 @@ pub(super) struct Extras {
     /// Why an earlier try of an idempotent call may have run. The call then never ends "not executed".
     pub doubt: Option<Doubt>,
     detours: Option<Box<Detours>>,
-    /// The caller's own buffer, filled.
-    buffer: Option<Box<dyn Any + Send>>,
+    /// The owner of the caller's buffer. The slot does not keep it, so that a cancelled call's buffer is free at once.
+    lender: Option<Weak<dyn Lender>>,
+    /// The same, kept for the waiter once the buffer holds a whole response.
+    filled_loan: Option<Arc<dyn Any + Send + Sync>>,
     /// Who waits for this call alone, if it is one of a step's.
     pub waiter: Waiter,
     pub is_abandoned: bool,
@@ -64,9 +72,9 @@ impl Extras {
     ) -> (Waiter, impl Sized + use<>) {
         let error = result.as_ref().and_then(|result| result.as_ref().err());
         error.inspect(|error| self.report(error));
-        let buffer = self.buffer.take_if(|_| error.is_some());
+        let loan = self.filled_loan.take_if(|_| error.is_some());
         let abandoned = result.take_if(|_| self.is_abandoned);
-        let unwanted = (buffer, self.attempt.take(), std::mem::take(&mut self.checkers), abandoned);
+        let unwanted = (loan, self.attempt.take(), std::mem::take(&mut self.checkers), abandoned);
         (std::mem::take(&mut self.waiter), unwanted)
     }
 
@@ -187,18 +195,27 @@ impl Slot {
         self.find(|extras| extras.detours.as_deref().copied()).unwrap_or_default()
     }
 
-    /// Keeps the caller's filled buffer for it, or drops the buffer if the call has failed meanwhile.
-    pub fn put_buffer(&self, buffer: Box<dyn Any + Send>) {
-        let mut buffer = Some(buffer);
+    pub fn set_lender(&self, lender: Weak<dyn Lender>) {
+        self.change(|extras| extras.lender = Some(lender));
+    }
+
+    /// `None` unless the call has a buffer that is still on loan.
+    pub fn lender(&self) -> Option<Arc<dyn Lender>> {
+        self.find(|extras| extras.lender.as_ref()?.upgrade())
+    }
+
+    /// Keeps the loan of a filled buffer for the waiter, unless the call has failed meanwhile.
+    pub fn keep_filled_loan(&self, loan: Arc<dyn Any + Send + Sync>) {
+        let mut loan = Some(loan);
         self.change(|extras| {
             if !self.has_ended() {
-                std::mem::swap(&mut extras.buffer, &mut buffer);
+                std::mem::swap(&mut extras.filled_loan, &mut loan);
             }
         });
     }
 
-    pub fn take_buffer(&self) -> Option<Box<dyn Any + Send>> {
-        self.find(|extras| extras.buffer.take())
+    pub fn take_filled_loan(&self) -> Option<Arc<dyn Any + Send + Sync>> {
+        self.find(|extras| extras.filled_loan.take())
     }
 
     /// Notes that the call should stop, for whoever has yet to start it.

@@ -25,7 +25,7 @@ use smallvec::SmallVec;
 
 pub(crate) use self::ending::Ending;
 use self::extras::Extras;
-pub(crate) use self::extras::{Failover, Retry};
+pub(crate) use self::extras::{Failover, Lender, Retry};
 use crate::CallError;
 use crate::base::callbacks::{self, Guarded};
 use crate::base::departure::Departure;

@@ -6,7 +6,7 @@ use super::*;
 fn a_buffer_that_is_filled_just_as_its_call_fails_is_not_kept() {
     let (slot, owners) = (Slot::until(Time(0) + MAX_TIMEOUT), Arc::new(()));
     slot.fill(Err(Failure::Unknown(Doubt::TimedOut)));
-    slot.put_buffer(Box::new(owners.clone()));
+    slot.keep_filled_loan(owners.clone());
     assert_eq!(Arc::strong_count(&owners), 1);
 }
 

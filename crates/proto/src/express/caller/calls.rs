@@ -1,4 +1,4 @@
-//! The calls that have yet to end. A call is only its token here: all else is its bundle's.
+//! The calls that have yet to end. A call is only its token and its terms here: all else is its bundle's.
 
 use bytes::Bytes;
 use slotmap::SlotMap;
@@ -6,6 +6,7 @@ use slotmap::SlotMap;
 use super::bundle::{BundleKey, TOO_LATE_PARTS};
 use crate::counters::Counters;
 use crate::crypto::RoleId;
+use crate::express::interface::CallTerms;
 use crate::express::{CallHandle, NewCall, Timing};
 use crate::failure::Failure;
 use crate::units::{Method, Time};
@@ -45,7 +46,7 @@ pub struct Open<T> {
     /// `None` until it joins one.
     pub bundle: Option<BundleKey>,
     pub method: Method,
-    is_inner: bool,
+    pub(in crate::express) terms: CallTerms,
 }
 
 pub struct Calls<T> {
@@ -62,7 +63,7 @@ impl<T> Default for Calls<T> {
 impl<T> Calls<T> {
     #[inline]
     pub fn begin(&mut self, token: T, call: &NewCall) -> CallHandle {
-        self.open.insert(Open { token, bundle: None, method: call.true_method(), is_inner: call.inner })
+        self.open.insert(Open { token, bundle: None, method: call.true_method(), terms: call.terms() })
     }
 
     /// Ends a call, unless it has ended. One that is in a bundle must be ended through that.
@@ -74,8 +75,8 @@ impl<T> Calls<T> {
         timing: Timing,
         counters: &mut Counters,
     ) {
-        if let Some(Open { token, is_inner, .. }) = self.open.remove(call) {
-            counters.count_call(is_inner, result.as_ref().err().map(Failure::outcome));
+        if let Some(Open { token, terms, .. }) = self.open.remove(call) {
+            counters.count_call(terms.inner, result.as_ref().err().map(Failure::outcome));
             self.ended.push((token, result, timing));
         }
     }

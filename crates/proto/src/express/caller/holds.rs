@@ -13,7 +13,6 @@ use rustc_hash::FxHashMap;
 
 use super::bundle::{BundleKey, Class, Errand};
 use super::directory::Session;
-use super::monitor::Patience;
 use super::{Call, Caller, LOST, Timer};
 use crate::crypto::RoleId;
 use crate::express::block::requests;
@@ -110,30 +109,21 @@ impl<T> Caller<T> {
     fn unpack(&mut self, key: BundleKey) -> Vec<(CallHandle, Unpacked)> {
         let bundle = &mut self.bundles[key];
         let (block, callee) = (bundle.take_block(), self.peers.all[bundle.peer].callee());
-        let Class {
-            errand: Errand { patience, looked_up_at, only_connects },
-            is_idempotent,
-            deadline,
-            timeout,
-            ..
-        } = bundle.class;
+        let Class { errand: Errand { looked_up_at, only_connects, .. }, deadline, timeout, .. } =
+            bundle.class;
         let (leave_by, may_have_run) = (bundle.leave_by(), bundle.may_have_run);
         let mut calls = Vec::new();
         for index in bundle.open.indexes() {
             // A long request is not in the block.
-            let (method, one_way, body) =
+            let (method, _, body) =
                 requests(&block).flatten().nth(index).unwrap_or((Method::PING, false, &[]));
-            let mut request = NewCall {
-                fail_fast: patience == Patience::FailsFast,
-                movable: patience == Patience::Movable,
-                idempotent: is_idempotent,
-                one_way,
-                timeout,
-                ..NewCall::new(callee.address, method, block.slice_ref(body).into(), deadline - timeout)
-            };
+            let (handle, message) = (bundle.places[index], (method, block.slice_ref(body).into()));
+            let terms = self.calls.open[handle].terms;
+            let mut request =
+                NewCall::on_terms(terms, callee.address, message, (deadline - timeout, timeout));
             bundle.long.iter_mut().for_each(|long| long.give_back(index, &mut request));
             let role = callee.role.or(Some(RoleId::FIRST_KEY));
-            let (handle, call) = (bundle.places[index], Call { request, role, looked_up_at, only_connects });
+            let call = Call { request, role, looked_up_at, only_connects };
             self.calls.open[handle].bundle = None;
             calls.push((handle, Unpacked { call, leave_by, may_have_run }));
         }

@@ -117,11 +117,6 @@ impl Long {
         self.told = Mask::NONE;
     }
 
-    /// Whether pages may be written to all of its buffers.
-    pub fn has_only_plain_buffers(&self) -> bool {
-        self.into.iter().all(|(_, buffer)| buffer.is_plain())
-    }
-
     fn is_sending(&self) -> bool {
         self.push.as_ref().is_some_and(|push| push.request.is_sending())
     }
@@ -150,10 +145,10 @@ impl Long {
         let at = self.into.iter().position(|&(other, _)| other == index);
         call.into = at.map(|at| self.into.swap_remove(at).1);
         // The push stays, so that its slot is given back.
-        if let Some(Push { method, one_way, request, .. }) = &mut self.push
+        if let Some(Push { method, request, .. }) = &mut self.push
             && let Request::Unsent(body) = std::mem::replace(request, Request::Gone)
         {
-            (call.method, call.one_way, call.body) = (*method, *one_way, body);
+            (call.method, call.body) = (*method, body);
         }
     }
 

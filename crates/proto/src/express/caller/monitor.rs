@@ -57,12 +57,15 @@ pub enum Patience {
     FailsFast,
     /// It ends "not executed" after a tenth of a second of silence, since its caller can send it elsewhere.
     Movable,
+    /// The same, and such a silence also ends it while its server is working on it, since it has no backup to answer meanwhile.
+    HasStandby,
 }
 
 impl Patience {
     #[inline]
     pub fn of(call: &NewCall) -> Self {
         match (call.movable, call.fail_fast) {
+            (true, _) if call.has_standby => Self::HasStandby,
             (true, _) => Self::Movable,
             (false, true) => Self::FailsFast,
             (false, false) => Self::Waits,
@@ -92,7 +95,7 @@ impl Silence {
         match patience {
             Patience::Waits => None,
             Patience::FailsFast => Some(CALL_LIFETIME.saturating_sub(self.length)),
-            Patience::Movable => Some(TICK.saturating_sub(self.length)),
+            Patience::Movable | Patience::HasStandby => Some(TICK.saturating_sub(self.length)),
         }
     }
 

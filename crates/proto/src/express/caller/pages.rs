@@ -14,6 +14,7 @@ use super::bundle::{Bundle, BundleKey, PeerKey, Stage};
 use super::samples::Heard;
 use crate::express::outbox::Outbox;
 use crate::express::page::{Arriving, MAX_PAGE_BYTES, PROMPT, Repair};
+use crate::has_outlived_its_call;
 use crate::path::Path;
 use crate::units::{Priority, Seq, SessionId, Time};
 use crate::wire::Dropped;
@@ -39,6 +40,9 @@ impl<T> Caller<T> {
             self.peers.directory.intake.rest(self.pulls.window.on_delay(now, asked_at, delay));
         }
         let Some(key) = link.find(first) else { return Ok(()) };
+        if has_outlived_its_call(arrived_at, self.bundles[key].class.deadline) {
+            return Ok(());
+        }
         let has_page = self.bundles[key].long.as_mut().is_some_and(|long| long.claim.page(index).is_some());
         let is_first = !has_page && self.begin_page(now, key, (index, place.length), data.is_empty())?;
         let Some(Bundle { stage: Stage::Sent(flight), long: Some(long), .. }) = self.bundles.get_mut(key)

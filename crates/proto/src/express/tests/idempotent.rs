@@ -90,3 +90,33 @@ fn a_movable_pair_whose_peers_are_both_dead_soon_ends_in_doubt() {
     assert!(result == SILENT && took < 300 * MS, "{result:?} after {took:?}");
     fleet.check();
 }
+
+fn with_standby(fleet: &Fleet) -> NewCall {
+    NewCall { movable: true, has_standby: true, method: HANG, ..declared(fleet, 0) }
+}
+
+#[test]
+fn a_call_with_a_standby_soon_leaves_a_server_that_dies_while_working_on_it() {
+    let mut fleet = quiet();
+    let call = fleet.begin(0, with_standby(&fleet));
+    fleet.run(300 * MS);
+    fleet.kill(at(1, 0));
+    let (result, took) = fleet.finish(call);
+    assert!(result == SILENT && (400 * MS..550 * MS).contains(&took), "{result:?} after {took:?}");
+    fleet.check();
+}
+
+#[test]
+fn a_call_with_a_standby_stays_with_a_slow_handler_and_through_a_hiccup() {
+    let mut fleet = quiet();
+    let call = fleet.begin(0, with_standby(&fleet));
+    fleet.run(SECOND);
+    fleet.node(at(1, 0)).is_paused = true;
+    fleet.run(80 * MS);
+    fleet.node(at(1, 0)).is_paused = false;
+    fleet.run(500 * MS);
+    let (now, request) = (fleet.now, fleet.log.hanging[0]);
+    fleet.node(at(1, 0)).shards[0].answer(now, request, crate::Answer::Response("late".into()));
+    assert_eq!(fleet.finish(call).0, Ok(()));
+    fleet.check();
+}
