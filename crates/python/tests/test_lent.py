@@ -97,7 +97,8 @@ def test_a_message_of_two_calls_comes_back_after_the_later(client, peer, second_
 
         async with lanebreak.AsyncEndpoint("127.0.0.1:0", {"slow": slow}) as endpoint:
             lent = Lent(bytearray(100_000), lambda: returned.append(None))
-            first, second = endpoint.call(peer.address, "echo", lent), endpoint.call(endpoint.address, "slow", lent)
+            first = endpoint.call(peer.address, "echo", lent)
+            second = endpoint.call(endpoint.address, "slow", lent)
             if second_has_started:
                 second = asyncio.create_task(second)
             await first

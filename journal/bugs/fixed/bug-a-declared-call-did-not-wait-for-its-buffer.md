@@ -14,7 +14,7 @@ The service chose a member for the second try while a bulk thread still had the 
 
 The call waits for the buffer, as it would for a member.
 
-The review also saw that such a call gets no backup, so 11 timed out in 10 kills of a member that stayed dead. Two calls cannot share one buffer, and the guide's table had left that out. It now says so.
+The review also saw that such a call gets no backup, so 11 timed out in 10 kills of a member that stayed dead. Two calls cannot share one buffer, and the guide's table had left that out. [That was mended later](bug-a-call-into-a-buffer-stayed-with-a-dead-member.md).
 
 ## Test
 

@@ -270,3 +270,20 @@ fn a_role_follows_the_members_and_a_forbidden_call_does_not_move() {
     assert_eq!(error.failure, Failure::NotExecuted(Refusal::Forbidden));
     eventually("one try is counted", || caller.stats().counters.calls_not_executed == 1);
 }
+
+/// A page needs a short round trip and a prompt handler, so on a busy machine it may take some calls.
+#[test]
+fn a_response_into_a_buffer_comes_as_a_page() {
+    let page = Handler::inline(|_| Ok(vec![7; 20_000].into()));
+    let server = builder().handle("page", page).bind("127.0.0.1:0").unwrap();
+    let service = Service::new([server.address()]).unwrap();
+    eventually("a page", || {
+        let caller = caller();
+        for _ in 0..10 {
+            let result = caller.call_into(service.any(), "page", "", vec![0; 20_000]).wait();
+            result.into_iter().for_each(|(buffer, length)| assert!(buffer[..length] == [7; 20_000]));
+        }
+        caller.close();
+        caller.stats().counters.pages_received > 0
+    });
+}
