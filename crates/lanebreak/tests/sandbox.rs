@@ -4,6 +4,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use lanebreak::{Builder, Bytes, Endpoint, Fallback, Handler, Key};
+use lanebreak_test_support::certificates::Authority;
 use libc::{IPPROTO_IP, SOL_SOCKET, SOL_UDP, c_int};
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
@@ -80,6 +81,21 @@ fn a_server_on_any_address_takes_ipv4_calls_though_only_ipv4s_option_tells_their
         let server = bind_where(Some((libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO)), 0, "0.0.0.0:0");
         let (client, port) = (builder().bind("127.0.0.1:0").unwrap(), server.address().port());
         assert_eq!(client.call(format!("127.0.0.1:{port}").as_str(), "echo", "hi").wait().unwrap(), "hi");
+    });
+}
+
+#[test]
+fn certificates_need_no_option_of_tcp() {
+    lanebreak_test_support::in_own_process(|| {
+        let files = Authority::new("root").folder_for("spiffe://example.org/worker");
+        for name in [libc::TCP_NODELAY, libc::TCP_MAXSEG, libc::TCP_KEEPIDLE, libc::TCP_USER_TIMEOUT] {
+            confine_this_thread(libc::SYS_setsockopt, Some((libc::IPPROTO_TCP, name)), libc::EPERM);
+        }
+        let [client, server] = [(); 2].map(|()| {
+            let builder = Endpoint::builder().certificate(files.path("tls.crt")).ca(files.path("ca.crt"));
+            builder.private_key(files.path("tls.key")).bind("127.0.0.1:0").unwrap()
+        });
+        client.ping(server.address(), "").wait().unwrap();
     });
 }
 

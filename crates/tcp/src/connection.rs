@@ -76,13 +76,13 @@ impl Connection {
         all_backlogs: &Arc<AtomicUsize>,
     ) -> io::Result<Open> {
         let socket = Unshared::new(SockRef::from(stream).try_clone()?);
-        socket.set_tcp_nodelay(true)?;
         let (keepalive, patience) = match (&end, slot) {
             (End::Server(_), 0) => (KEEPALIVE, SERVERS_PATIENCE),
             (End::Caller, 1..) => (FURTHER_KEEPALIVE, PATIENCE),
             _ => (KEEPALIVE, PATIENCE),
         };
         // A sandbox may refuse any of these.
+        _ = socket.set_tcp_nodelay(true);
         _ = lanebreak_udp::stamp_segments(&socket);
         _ = socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(keepalive).with_interval(keepalive / 6));
         _ = socket.set_tcp_user_timeout(Some(patience));

@@ -43,13 +43,12 @@ pub type Stream = Unshared<TcpStream>;
 /// Connects to `peer` from our address `local`. A limit on `segment_bytes` holds for both ends.
 pub async fn connect(local: IpAddr, peer: SocketAddr, segment_bytes: Option<u32>) -> io::Result<Stream> {
     let socket = Unshared::new(Socket::new(Domain::for_address(peer), Type::STREAM.nonblocking(), None)?);
-    // Otherwise our port would be closed for a minute to a server of this host that is given it.
-    socket.set_reuse_address(true)?;
-    socket.set_tcp_nodelay(true)?;
-    // A sandbox may refuse either.
+    // A sandbox may refuse any of these. Without the first, our port is closed for a minute to a server of this host that is given it.
+    _ = socket.set_reuse_address(true);
+    _ = socket.set_tcp_nodelay(true);
     _ = socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE));
     _ = socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR));
-    segment_bytes.map(|bytes| socket.set_tcp_mss(bytes)).transpose()?;
+    _ = segment_bytes.map(|bytes| socket.set_tcp_mss(bytes));
     if !local.is_unspecified() {
         socket.bind(&SocketAddr::new(local, 0).into())?;
     }
@@ -72,7 +71,7 @@ impl Listener {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket =
             Unshared::new(Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?);
-        socket.set_reuse_address(true)?;
+        _ = socket.set_reuse_address(true);
         if address.is_ipv6() {
             socket.set_only_v6(false)?;
         }

@@ -138,7 +138,7 @@ pub async fn serve(
     (config.alpn_protocols, config.send_tls13_tickets) = (vec![ALPN.into()], 0);
     config.session_storage = Arc::new(NoServerSessionStorage {});
     let exchange = async {
-        stream.set_nodelay(true)?;
+        _ = stream.set_nodelay(true);
         let (reader, writer) = stream.split();
         let bounded = tokio::io::join(reader.take(MAX_CALLERS_BYTES), writer);
         let mut stream = TlsAcceptor::from(Arc::new(config)).accept(bounded).await?;

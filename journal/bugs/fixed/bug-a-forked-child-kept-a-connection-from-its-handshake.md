@@ -1,6 +1,6 @@
 # A forked child kept a TCP connection that had been in its handshake
 
-Found as: an independent review of 0e476101, lane-8, and one item of design-15
+Found as: an independent review of 0e476101, lane-8
 
 ## How it showed
 
@@ -13,8 +13,6 @@ A socket was hidden from `fork` only after its handshake. A child that had a cop
 ## Fix
 
 `listen` and `connect` give only a `Stream`, which is hidden from its start. That covers TLS's connections too. A `fork` in the microseconds between a system call and the listing of its descriptor still gets a copy, and [the caller then replaces that connection](bug-a-connection-that-broke-beyond-a-proxy-was-kept.md).
-
-`connect` also failed if a sandbox refused the options for keepalives, which an open connection ignored. Both ignore that now. No test has such a sandbox.
 
 ## Test
 
