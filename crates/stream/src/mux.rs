@@ -161,6 +161,15 @@ impl<T> Mux<T> {
         }
     }
 
+    /// Visits each stream whose end is on its way in the slot's batch.
+    pub fn for_each_end_in(&mut self, slot: Slot, mut visit: impl FnMut(&mut T)) {
+        for id in &self.batches[slot.index()] {
+            if let Some(entry) = self.streams.get_mut(id).filter(|entry| entry.flow.outgoing.has_sent_end()) {
+                visit(&mut entry.rest);
+            }
+        }
+    }
+
     /// The slot's batch has arrived, or else is to be sent again. `on_end` is told of each stream whose end has now arrived.
     pub fn settle(&mut self, slot: Slot, has_arrived: bool, mut on_end: impl FnMut(StreamId)) {
         let mut batch = std::mem::take(&mut self.batches[slot.index()]);

@@ -28,6 +28,8 @@ mod memory;
 mod metrics;
 #[path = "streams/overloads.rs"]
 mod overloads;
+#[path = "streams/pauses.rs"]
+mod pauses;
 #[path = "streams/refusals.rs"]
 mod refusals;
 #[path = "streams/restarts.rs"]
@@ -208,6 +210,25 @@ async fn eventually(happened: impl Fn() -> bool) {
         }
     };
     timeout(Duration::from_secs(20), waiting).await.expect("it never happened");
+}
+
+/// Runs `then` on the thread that stops `sender`, amid that thread's work, unless the result has been dropped by then.
+fn when_stopped<F: FnOnce() + Send + 'static>(
+    sender: &lanebreak_stream::Sender,
+    then: F,
+) -> impl Sized + use<F> {
+    struct Then(std::sync::Mutex<Option<Box<dyn FnOnce() + Send>>>);
+
+    impl std::task::Wake for Then {
+        fn wake(self: Arc<Self>) {
+            self.0.lock().unwrap().take().into_iter().for_each(|then| then());
+        }
+    }
+
+    let (mut stopped, waker) =
+        (Box::pin(sender.stopped()), Arc::new(Then(std::sync::Mutex::new(Some(Box::new(then))))).into());
+    assert!(stopped.as_mut().poll(&mut std::task::Context::from_waker(&waker)).is_pending());
+    stopped
 }
 
 async fn expect(responses: &mut Receiver, numbers: std::ops::Range<u64>) {

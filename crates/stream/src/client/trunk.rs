@@ -377,6 +377,9 @@ impl Trunk {
         }
         self.must_fetch &= !(1 << slot.index());
         let longest_hold = if self.is_idle(now) { self.mailbox.terms.hold() } else { HOLD };
+        // After a pause both ends have old news. A whole hold on top of that would leave no time for another pause.
+        let news_due_at = self.heard_at.unwrap_or(now) + 2 * self.mailbox.terms.hold();
+        let longest_hold = longest_hold.min(news_due_at.saturating_duration_since(now));
         let (number, received) = &mut self.numbers[slot.index()];
         *number += 1;
         let hold = if is_listening { on_grid(longest_hold, now) } else { Duration::ZERO };
@@ -534,7 +537,7 @@ impl Trunk {
 fn on_grid(most: Duration, now: Instant) -> Duration {
     thread_local!(static ORIGIN: Instant = Instant::now());
     let since_origin = ORIGIN.with(|origin| now + most - *origin);
-    most - Duration::from_micros((since_origin.as_micros() % HOLD_GRID.as_micros()) as u64)
+    most.saturating_sub(Duration::from_micros((since_origin.as_micros() % HOLD_GRID.as_micros()) as u64))
 }
 
 /// When a call that has failed may be made again. If it is clear that none will be answered, the error ends the trunk.

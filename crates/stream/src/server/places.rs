@@ -24,6 +24,7 @@ struct Counts {
     phase: Phase,
     in_progress: usize,
     kept: usize,
+    last_batches: usize,
 }
 
 /// Its waiters are woken only by a new phase, and by the last stream's end in a drain.
@@ -31,7 +32,15 @@ struct Counts {
 pub struct Places(watch::Sender<Counts>);
 
 /// Held while a stream's handler runs, or it has something to deliver.
-pub struct Place(Places);
+pub struct Place {
+    places: Places,
+    /// How many the server has.
+    most: usize,
+}
+
+/// Held in place of that while a trunk's client has yet to confirm the stream's end. Such a stream may hold megabytes, so there is
+/// one at most for each place.
+pub struct LastBatch(Places);
 
 /// Held while a stream is in its endpoint's table or in a trunk.
 pub struct Kept(Places);
@@ -49,7 +58,7 @@ impl Places {
             }
             false
         });
-        refusal.map_or_else(|| Ok((Place(self.clone()).into(), Kept(self.clone()))), Err)
+        refusal.map_or_else(|| Ok((Place { places: self.clone(), most }.into(), Kept(self.clone()))), Err)
     }
 
     pub fn kept(&self) -> usize {
@@ -80,9 +89,27 @@ impl Places {
     }
 }
 
+impl Place {
+    pub fn last_batch(&self) -> Option<LastBatch> {
+        let mut has_room = false;
+        self.places.0.send_if_modified(|counts| {
+            has_room = counts.last_batches < self.most;
+            counts.last_batches += usize::from(has_room);
+            false
+        });
+        has_room.then(|| LastBatch(self.places.clone()))
+    }
+}
+
 impl Drop for Place {
     fn drop(&mut self) {
-        self.0.release(|counts| &mut counts.in_progress);
+        self.places.release(|counts| &mut counts.in_progress);
+    }
+}
+
+impl Drop for LastBatch {
+    fn drop(&mut self) {
+        self.0.release(|counts| &mut counts.last_batches);
     }
 }
 

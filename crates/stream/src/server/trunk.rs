@@ -13,6 +13,7 @@ use lanebreak::{Access, Responder};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
+use super::places::Place;
 use super::presence::Standing;
 use super::table::{Opened, Served, start_answer};
 use crate::frame::{Frame, Malformed, Writer};
@@ -81,9 +82,8 @@ impl Wake for Watcher {
 }
 
 impl Trunk {
-    pub fn new(epoch: u64, standing: Standing) -> Arc<Self> {
-        let (made_at, (mux, deadlines, numbers, invited, held, emptied_at)) =
-            (Instant::now(), Default::default());
+    pub fn new(epoch: u64, standing: Standing, made_at: Instant) -> Arc<Self> {
+        let (mux, deadlines, numbers, invited, held, emptied_at) = Default::default();
         let state =
             Some(State { mux, deadlines, numbers, invited, held, emptied_at, wakes_at: made_at }).into();
         Arc::new(Self {
@@ -254,6 +254,12 @@ impl Trunk {
     ) {
         let mut out = start_answer(self.contact());
         state.mux.write(slot, most_bytes, &mut out, &mut afterwards.wakes);
+        // A client that has a stream's end may open its next before it confirms this batch.
+        state.mux.for_each_end_in(slot, |served| {
+            if let Some(last_batch) = served.place.as_deref().and_then(Place::last_batch) {
+                (served.place, served.last_batch) = (None, Some(last_batch));
+            }
+        });
         let invitations = state.to_invite();
         state.invited |= invitations;
         out.tail.put_u8(invitations);
@@ -262,7 +268,7 @@ impl Trunk {
 
     /// Ends the holds, and the streams whose time is up. Returns once the client is silent or expelled, or has had no stream for a while.
     pub async fn keep_time(&self) {
-        let mut planned = Instant::now();
+        let mut planned = self.made_at;
         loop {
             let now = Instant::now();
             let Standing { lease, access } = {

@@ -1,11 +1,16 @@
 //! A stream lasts for as long as both ends have certificates.
 
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::{Duration, SystemTime};
 
-use lanebreak::{Builder, Endpoint};
+use futures_util::future::join_all;
+use lanebreak::{Builder, Doubt, Endpoint, Failure, Handler, Service};
 use lanebreak_stream::{Client, Exchange, Server, channel};
 use lanebreak_test_support::certificates::{Authority, Folder};
+use tokio::sync::mpsc::unbounded_channel;
 use tokio::time::{sleep, timeout};
+
+use crate::forged;
 
 const NAMES: [&str; 2] = ["localhost", "spiffe://example.org/worker"];
 
@@ -58,4 +63,55 @@ async fn a_stream_ends_when_either_certificate_is_revoked_or_expires() {
         timeout(Duration::from_secs(30), responses.recv()).await.expect("the stream goes on").unwrap_err();
     };
     tokio::join!(case(0, true), case(1, true), case(0, false), case(1, false));
+}
+
+/// The first server dies without a word, with or without answering the `Open`. Its successor serves any call.
+#[tokio::test]
+async fn the_later_calls_of_a_stream_reach_only_a_server_with_the_name_that_its_first_demanded() {
+    // It is below those that the kernel hands out, so it stays free for the successor.
+    let next_port = std::cell::Cell::new(18_400);
+    let case = async |way: &str, is_answered: bool, successor: &str| {
+        let ca = Authority::new("root");
+        let [first, second, own] = [NAMES[0], successor, NAMES[1]].map(|name| ca.folder_for(name));
+        let serve = |files: &Folder, address: SocketAddr| {
+            let (calls, made) = unbounded_channel();
+            let handler = Handler::deferred(move |_, responder| drop(calls.send(responder))).for_streams();
+            (builder(files).handle_others(handler).bind(address).unwrap(), made)
+        };
+        let (server, mut calls) =
+            serve(&first, (Ipv4Addr::LOCALHOST, next_port.replace(next_port.get() + 32)).into());
+        let (address, caller) = (server.address(), builder(&own));
+        let name = format!("localhost:{}", address.port());
+        let caller = if way == "identity" { caller.server_identity(NAMES[0]) } else { caller };
+        let caller = caller.bind("127.0.0.1:0").unwrap();
+        let client = match way {
+            "name" => Client::new(&caller, &name, "talk"),
+            "service" => Client::new(&caller, Service::new([name]).unwrap().any(), "talk"),
+            _ => Client::new(&caller, address, "talk"),
+        };
+        let stream = tokio::spawn(async move { client.with_silence(Duration::from_secs(60)).call("").await });
+        let open = calls.recv().await.unwrap();
+        if is_answered {
+            open.respond(Ok(forged::frame(0, &[]).into()));
+        }
+        // The stream's first call on a trunk.
+        let _unanswered = calls.recv().await;
+        server.close();
+        let (_successor, mut calls) = serve(&second, address);
+        tokio::select! {
+            biased;
+            _ = calls.recv() => None,
+            ended = stream => Some(ended.unwrap().unwrap_err().failure),
+        }
+    };
+    let cases = ["name", "service", "identity"].into_iter().flat_map(|way| [(way, true), (way, false)]);
+    join_all(cases.map(async |(way, is_answered)| {
+        assert_eq!(case(way, is_answered, NAMES[0]).await, None, "{way}");
+        assert_eq!(
+            case(way, is_answered, "other.example.org").await,
+            Some(Failure::Unknown(Doubt::Untrusted)),
+            "{way}"
+        );
+    }))
+    .await;
 }

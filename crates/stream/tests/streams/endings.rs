@@ -261,25 +261,6 @@ async fn a_stream_times_out_though_its_server_finds_it_too_late_to_start_before_
     expect_a_timeout_from(handler).await;
 }
 
-/// Runs `then` on the thread that stops `sender`. That is the trunk's, amid a turn, unless dropping the responses does so itself.
-fn when_stopped<F: FnOnce() + Send + 'static>(
-    sender: &lanebreak_stream::Sender,
-    then: F,
-) -> impl Sized + use<F> {
-    struct Then(Mutex<Option<Box<dyn FnOnce() + Send>>>);
-
-    impl std::task::Wake for Then {
-        fn wake(self: Arc<Self>) {
-            self.0.lock().unwrap().take().into_iter().for_each(|then| then());
-        }
-    }
-
-    let (mut stopped, waker) =
-        (Box::pin(sender.stopped()), Arc::new(Then(Mutex::new(Some(Box::new(then))))).into());
-    assert!(stopped.as_mut().poll(&mut std::task::Context::from_waker(&waker)).is_pending());
-    stopped
-}
-
 /// Two other streams' ends put the drop and the finish between the trunk's reading of its news and its next batch.
 #[tokio::test]
 async fn requests_that_are_finished_after_their_responses_were_dropped_do_not_look_complete() {

@@ -12,6 +12,7 @@ pub const FETCH: u8 = 18;
 pub const PUSH: u8 = 19;
 /// Chores.
 pub const JOIN: u8 = 0;
+pub const JOIN_UNANSWERED: u8 = 1;
 pub const CLOSE: u8 = 2;
 /// A piece's flags.
 pub const CONTINUES: usize = 1;
@@ -42,8 +43,31 @@ pub fn frame(position: usize, pieces: &[(usize, &[u8])]) -> Vec<u8> {
 
 /// With no timeout, and the usual silence.
 pub fn open(stream: u64, frame: &[u8]) -> Vec<u8> {
-    let silence = 1_900_u32.to_be_bytes();
-    [&[OPEN][..], &stream.to_be_bytes(), &[255; 8], &silence, &silence, frame].concat()
+    open_on_terms(stream, [1_900; 2], frame)
+}
+
+/// With no timeout, and a silence and a patience in milliseconds.
+pub fn open_on_terms(stream: u64, terms: [u32; 2], frame: &[u8]) -> Vec<u8> {
+    [&[OPEN][..], &stream.to_be_bytes(), &[255; 8], terms.map(u32::to_be_bytes).as_flattened(), frame]
+        .concat()
+}
+
+/// The first `Fetch` of the first slot, with a hold of 1.5 s.
+pub fn fetch(contact: &[u8]) -> Vec<u8> {
+    let (number, received, most_bytes, hold) = (1_u64, 0_u64, 8_000_u32, 1_500_000_u32);
+    let fields = [
+        &[0][..],
+        &number.to_be_bytes(),
+        &received.to_be_bytes(),
+        &most_bytes.to_be_bytes(),
+        &hold.to_be_bytes(),
+    ];
+    request(FETCH, contact, &fields.concat())
+}
+
+/// The hold that a `Fetch` asks for.
+pub fn hold_of(fetch: &[u8]) -> Duration {
+    Duration::from_micros(u32::from_be_bytes(*fetch.last_chunk().unwrap()).into())
 }
 
 /// A request on trunk 1, from a client that has heard `contact`.

@@ -4,12 +4,15 @@
 mod hosts;
 
 use std::net::ToSocketAddrs;
+use std::sync::Arc;
 
+use futures_util::FutureExt;
 use lanebreak::{Endpoint, Failure, Fault, Handler, Refusal, Service};
 use lanebreak_stream::{Client, Server};
 use lanebreak_test_support::in_own_network;
+use tokio::sync::Semaphore;
 
-use crate::builder;
+use crate::{builder, forged};
 
 fn server() -> Server {
     Server::new(async |_| Ok(()))
@@ -59,4 +62,31 @@ async fn a_stream_whose_open_its_server_cannot_read_is_not_executed() {
     let older = builder().handle("work", older).bind("127.0.0.1:0").unwrap();
     let error = Client::new(&server, older.address(), "work").patient().call("").await.unwrap_err();
     assert_eq!(error.failure, Failure::NotExecuted(Refusal::StreamsMismatch));
+}
+
+/// The client never confirms an end. It gains one place by that, and no more, since such a stream keeps its memory.
+#[tokio::test]
+async fn a_stream_whose_end_has_left_on_a_trunk_has_freed_its_place() {
+    let may_end = Arc::new(Semaphore::new(0));
+    let told = may_end.clone();
+    let server = Server::new(move |_| told.clone().acquire_owned().map(|permit| Ok(permit?.forget())));
+    let endpoint = serve(&server.max_streams(1), "127.0.0.1:0");
+    let call = |method, request: Vec<u8>| endpoint.for_streams().call(endpoint.address(), method, request);
+    let mut were_taken = Vec::new();
+    for stream in 1..=3 {
+        let empty = forged::frame(0, &[]);
+        let answer = call("work", forged::open_on_terms(stream, [60_000; 2], &empty)).await.unwrap();
+        were_taken.push(answer == empty);
+        if answer == empty {
+            // Each has a trunk of its own, whose number ends with the message's ninth byte.
+            let on_its_trunk = |mut request: Vec<u8>| {
+                request[8] = stream as u8;
+                call(forged::TRUNK, request)
+            };
+            let contact = on_its_trunk(forged::tell(forged::JOIN, stream)).await.unwrap();
+            may_end.add_permits(1);
+            assert!(on_its_trunk(forged::fetch(&contact)).await.unwrap().len() > forged::fetched(&[]).len());
+        }
+    }
+    assert_eq!(were_taken, [true, true, false]);
 }
