@@ -105,7 +105,6 @@ impl Calls<'_> {
     fn start(&mut self, mut request: Request<RecvStream>, reply: SendResponse<Bytes>) {
         let refusal = (screen::restore(&mut request).err())
             .or_else(|| self.limits.succession.refusal_of(request.headers()))
-            .or_else(|| self.limits.succession.refusal_of_stranger(request.uri().path(), request.headers()))
             .or_else(|| self.is_draining.then(|| status::not_executed("the proxy is shutting down")));
         let at =
             crate::timeout::of(request.headers()).and_then(|timeout| Instant::now().checked_add(timeout));
@@ -121,15 +120,9 @@ impl Calls<'_> {
             body
         });
         let (channel, long_messages) = (self.channel.clone(), self.limits.long_messages.clone());
-        let (succession, method) = (self.limits.succession.clone(), request.uri().path().to_owned());
         tokio::spawn(async move {
             let refusal = admitted.as_ref().err().cloned();
             let response = async move { refusal.map_or(Ok(channel), Err)?.call(request).await };
-            let response = futures_util::FutureExt::inspect(response, |response| {
-                if !response.as_ref().is_ok_and(|it| !it.headers().contains_key(tonic::Status::GRPC_STATUS)) {
-                    succession.invite_retry(method);
-                }
-            });
             call::answer(response, reply, long_messages).await;
             drop(admitted);
         });

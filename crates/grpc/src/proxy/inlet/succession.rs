@@ -32,8 +32,6 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Succession {
     own: Option<Mark>,
     predecessors: Mutex<Predecessors>,
-    /// For each method, the calls that this inlet has ended before any response, and whose retries have yet to come.
-    invited: Mutex<std::collections::HashMap<String, usize>>,
 }
 
 #[derive(Debug)]
@@ -70,7 +68,6 @@ impl Succession {
         Ok(Self {
             own: Some(Mark { path, file }),
             predecessors: Predecessors { marks, last_death: None }.into(),
-            invited: Mutex::default(),
         })
     }
 
@@ -79,23 +76,6 @@ impl Succession {
         (headers.contains_key(RETRY_KEY) && self.follows_a_death()).then(|| {
             status::unknown("`proxy in` was killed lately, and an earlier attempt of this call may have run")
         })
-    }
-
-    pub fn invite_retry(&self, method: String) {
-        *lock(&self.invited).entry(method).or_default() += 1;
-    }
-
-    /// The status of a retry whose earlier attempt did not end here.
-    pub fn refusal_of_stranger(&self, method: &str, headers: &HeaderMap) -> Option<Status> {
-        headers.get(RETRY_KEY)?;
-        let Some(1..) =
-            lock(&self.invited).get_mut(method).map(|left| std::mem::replace(left, left.saturating_sub(1)))
-        else {
-            return Some(status::unknown(
-                "an earlier attempt of this call did not end at this proxy, and may have run",
-            ));
-        };
-        None
     }
 
     /// Notes each death when it happens, and returns once no predecessor is left.
