@@ -14,7 +14,6 @@ from time import monotonic
 from typing import Any
 
 from . import _native
-from ._log import INTERRUPTS
 from ._reactor import TURN_SECONDS, Completions
 from .errors import ForkError
 
@@ -50,6 +49,7 @@ class Hub(Completions):
         self._spawn, self._semaphore, self._wait_read = spawn, semaphore, wait_read
         self._turns: dict[int, Any] = collections.defaultdict(semaphore)
         self._turn_ends_at = 0.0
+        self._killed: type[BaseException] = import_module("greenlet").GreenletExit
         _native.Operation.adopt_hub(self)
         self.start(self._drain_for_ever)
 
@@ -76,17 +76,11 @@ class Hub(Completions):
             self._drain()
 
     def _keep_running(self, work: Callable[..., object], arguments: tuple[object, ...]) -> None:
-        while True:
-            try:
-                work(*arguments)
-            except INTERRUPTS as interrupt:
-                # A signal lands in any greenlet. One that dies of it passes it to the main one, which may then drain.
-                self._spawn(_raise, interrupt)
-                continue
-            except ForkError:
-                pass  # Unlike a thread, a greenlet is copied into a child, where it has nothing to do.
-            return
-
-
-def _raise(error: BaseException) -> None:
-    raise error
+        try:
+            work(*arguments)
+        except (ForkError, self._killed):
+            pass  # Unlike a thread, a greenlet is copied into a child, where it has nothing to do.
+        except BaseException:
+            # A signal's handler may raise anything in any greenlet. This one dies of it, as any other would.
+            self.start(work, *arguments)
+            raise

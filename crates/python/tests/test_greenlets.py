@@ -173,6 +173,24 @@ def test_ctrl_c_reaches_the_main_greenlet_which_can_go_on_calling(run, where):
     """)
 
 
+@pytest.mark.parametrize("place", ["_drain", "_answer"])
+@pytest.mark.parametrize("kind", ["TimeoutError", "Timeout"])
+def test_calls_go_on_after_a_signals_handler_has_raised_in_one_of_the_packages_greenlets(run, place, kind):
+    run(f"""
+        sys.stderr = open(os.devnull, "w")  # The hub prints the exception.
+        def land(frame, event, _):
+            if event == "call" and frame.f_code.co_name == "{place}":
+                landed.append(True)
+                raise {kind}
+        with lanebreak.Endpoint("127.0.0.1:0", dict(echo=lambda it: it.body), handler_threads=1) as it:
+            landed = []
+            signal.alarm(20)
+            sys.setprofile(land)
+            it.step([(it.address, "echo", b"")])
+            assert landed and it.call(it.address, "echo", b"still") == b"still"
+    """)
+
+
 def test_a_child_of_fork_takes_none_of_its_parents_requests_and_makes_its_own_endpoint(run):
     run("""
         handlers = {"who": lambda _: b"%d" % os.getpid()}

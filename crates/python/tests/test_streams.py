@@ -299,6 +299,37 @@ def test_what_is_awaited_one_by_one_never_looks_complete_after_a_wait_was_cut(pe
     asyncio.run(main())
 
 
+def test_an_awaited_stream_never_looks_complete_with_an_item_missing_at_whichever_line_it_is_interrupted(
+    client,
+):
+    def interrupt(frame, event, _):
+        nonlocal lines_left
+        if frame.f_code.co_name != "__anext__":
+            return None
+        lines_left -= event == "line"
+        if lines_left < 0:
+            raise InterruptedError
+        return interrupt
+
+    async def attempt():
+        async with lanebreak.AsyncEndpoint("127.0.0.1:0") as endpoint:
+            items, got = endpoint.stream(client.address, "two"), []
+            sys.settrace(interrupt)
+            with contextlib.suppress(InterruptedError):
+                got.append(await anext(items))
+            sys.settrace(None)
+            with contextlib.suppress(errors.CutShort):
+                assert got + [item async for item in items] == [b"first", b"second"]
+
+    client.handle("two", lanebreak.streaming(lambda _: iter([b"first", b"second"])))
+    for line in itertools.count():
+        lines_left = line
+        asyncio.run(attempt())
+        if lines_left >= 0:
+            break
+    assert line > 5
+
+
 @pytest.mark.parametrize("lost", ["an item", "an error"])
 def test_a_reader_that_overtakes_a_wait_never_finds_a_stream_complete_without_its_result(client, lost):
     def generate(_):
