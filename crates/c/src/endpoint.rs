@@ -149,9 +149,7 @@ impl lb_endpoint {
             };
             cutting.spawn_on(cut, &self.runtime.handle()?);
         }
-        let endpoint = self.endpoint.clone();
-        let draining = async move {
-            // Streams need the endpoint to go on taking calls.
+        let draining = self.endpoint.drain_after(async move {
             let emptied = join(
                 join_all(grpc.iter().map(|it| it.drain())),
                 join_all(streams.iter().map(|it| it.drain())),
@@ -161,9 +159,8 @@ impl lb_endpoint {
                 _ = emptied => {}
                 Some(_) = cutting.join_next() => {}
             }
-            endpoint.drain().await;
             Event::Done
-        };
+        });
         self.queue.submit(token, Operation::new(Loans::default(), draining));
         Ok(())
     }

@@ -232,15 +232,8 @@ impl Endpoint {
     }
 
     fn drain(&self, timeout: Option<f64>) -> PyResult<Operation> {
-        let Running { endpoint, requests, streams, .. } = self.0.get()?;
-        // Streams need the endpoint to go on taking calls.
-        let (endpoint, streams) = (endpoint.clone(), streams.drain(timeout)?);
-        requests.set_ready(false);
-        let draining = async move {
-            streams.await;
-            endpoint.drain().await
-        };
-        Ok(Operation::new(Loans::default(), draining, nothing))
+        let Running { endpoint, streams, .. } = self.0.get()?;
+        Ok(Operation::new(Loans::default(), endpoint.drain_after(streams.drain(timeout)?), nothing))
     }
 
     fn set_keys(&self, keys: &str) -> PyResult<()> {

@@ -368,6 +368,20 @@ impl Endpoint {
         Step::from_iter([Call::new(slot, lanes.caller(), None, |_, _| ()).detached()])
     }
 
+    /// [`drain`](Self::drain), for an endpoint that serves streams or gRPC. It fails readiness and refuses plain calls from now on, but
+    /// takes the calls that move streams until `streams`, which is their servers' own drain, has ended.
+    pub fn drain_after<F: Future>(&self, streams: F) -> impl Future<Output = F::Output> + use<F> {
+        let (endpoint, lanes) = (self.clone(), &self.inner.lanes);
+        lanes.health.is_draining.store(true, Relaxed);
+        let short_bytes = lanes.settings.config.tuning.short_bytes;
+        lanes.servers().for_each(|server| server.submit(Command::TakeOnlyStreams(short_bytes)));
+        async move {
+            let output = streams.await;
+            endpoint.drain().await;
+            output
+        }
+    }
+
     /// Ends every call of ours, stops serving, and frees the ports and descriptors. To be kind to callers,
     /// [`drain`](Self::drain) first. On one of the endpoint's own threads, as in an inline handler, it only begins that.
     /// The same holds for one of two endpoints that close each other there.

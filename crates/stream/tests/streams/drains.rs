@@ -46,3 +46,46 @@ async fn a_stream_that_opens_as_a_drain_begins_is_not_told_of_an_overload() {
         assert_eq!(tokio::join!(opening, draining).0, Failure::NotExecuted(Refusal::Draining));
     }
 }
+
+/// The client exits once it has the answer, so it never says that it has.
+#[tokio::test]
+async fn a_drain_does_not_wait_for_a_patient_stream_that_has_been_answered_in_full() {
+    let pair = Pair::new();
+    let request = forged::frame(0, &[(0, b"echo"), forged::FINISHED]);
+    pair.forge("obey", forged::open_on_terms(1, [60_000; 2], &request)).await.unwrap();
+    eventually(|| pair.counts.ended.load(SeqCst) == 1).await;
+    let has_drained = timeout(LONG, pair.server.drain()).await.is_ok();
+    lanebreak_test_support::expect_failure(
+        "bug-a-drain-waits-for-a-client-that-has-exited",
+        "the drain waits",
+        || {
+            assert!(has_drained, "the drain waits");
+        },
+    );
+}
+
+#[tokio::test]
+async fn a_drain_refuses_plain_calls_while_it_waits_for_a_stream() {
+    let (pair, (mut sender, requests)) = (Pair::new(), channel());
+    sender.send("echo").await.unwrap();
+    let mut responses = pair.client().open(requests).await.unwrap();
+    pair.serving.handle("echo", Handler::inline(|request| Ok(request.into_body())));
+    let plain = |bytes| pair.calling.call(pair.serving.address(), "echo", vec![0; bytes]);
+    // A short request, pages, and a long one.
+    let lengths = [10, 20_000, 200_000, 3_000_000];
+    for bytes in lengths.repeat(3) {
+        plain(bytes).await.unwrap();
+    }
+    let draining = tokio::spawn(pair.serving.drain_after(async move { pair.server.drain().await }));
+    for bytes in lengths {
+        let answer = plain(bytes).await.map(drop).map_err(|error| error.failure);
+        assert_eq!(answer, Err(Failure::NotExecuted(Refusal::Draining)), "{bytes}");
+    }
+    for number in 0..8 {
+        sender.send(item(number)).await.unwrap();
+        expect(&mut responses, number..number + 1).await;
+    }
+    sender.finish();
+    assert_eq!(responses.recv().await, Ok(None));
+    draining.await.unwrap();
+}

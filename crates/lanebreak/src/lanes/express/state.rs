@@ -39,6 +39,8 @@ pub(crate) enum Command {
     Answer(RequestId, Duration, Answer),
     FromBulk(Vec<ToExpress>),
     Route(Method, Handler),
+    /// With the length of a short request.
+    TakeOnlyStreams(usize),
     SetKeys(Box<Keys>),
     /// Hellos to this peer may fare better now: TLS with it has ended, or TCP has reached it.
     #[cfg(feature = "tcp")]
@@ -102,6 +104,9 @@ impl State {
             }
             Command::Route(method, handler) => {
                 Arc::make_mut(&mut self.dispatcher.routes).insert(Some(method), handler)
+            }
+            Command::TakeOnlyStreams(short_bytes) => {
+                Arc::make_mut(&mut self.dispatcher.routes).draining = Some(short_bytes)
             }
             Command::SetKeys(keys) => self.express.set_keys(*keys),
             #[cfg(feature = "tcp")]

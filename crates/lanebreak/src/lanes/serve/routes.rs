@@ -12,6 +12,8 @@ use crate::lanes::roles::Access;
 pub(crate) struct Routes {
     by_method: FxHashMap<Method, Handler>,
     others: Option<Handler>,
+    /// Set while a drain waits for streams, to the length of a short request. Only their calls and withdrawals are taken then.
+    pub draining: Option<usize>,
 }
 
 impl Routes {
@@ -64,6 +66,12 @@ impl Routes {
         };
         if !is_permitted {
             return Err(Verdict::Forbidden);
+        }
+        // A long request that is here was taken when it was announced, and so has begun.
+        let is_new = |short_bytes| body.is_none_or(|body| body.len() <= short_bytes);
+        if self.draining.is_some_and(is_new) && !is_of_stream && handler.is_none_or(|it| it.retired.is_none())
+        {
+            return Err(Verdict::Draining);
         }
         let handler =
             handler.map(|handler| handler.plain.as_deref().filter(|_| !is_of_stream).unwrap_or(handler));
