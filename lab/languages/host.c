@@ -125,6 +125,35 @@ static void read_items(const lb_endpoint *endpoint, lb_call call, uint32_t bytes
     lb_stream_free(stream);
 }
 
+static bool has_an_item(const lb_stream *stream) {
+    lb_progress progress;
+    lb_error_free(lb_stream_receive(stream, &(lb_bytes){0}, LB_BLOCK, &progress));
+    return progress == LB_PROGRESS_ITEM;
+}
+
+static void upload(const char *peer, const char *way) {
+    lb_endpoint *own;
+    check(lb_open("127.0.0.1:0", NULL, 0, &own));
+    bool times_out = strcmp(way, "timeout") == 0;
+    lb_stream_options options = {.sends_later = true, .timeout_us = times_out ? 2500000 : 0};
+    lb_stream *stream;
+    lb_progress progress;
+    check(lb_stream_open(own, &(lb_call){.peer = peer, .method = "sink"}, &options, &stream));
+    check(lb_stream_send(stream, (lb_bytes){"first", 5}, LB_BLOCK, &progress));
+    puts(has_an_item(stream) ? "began" : "failed");
+    check(lb_stream_send(stream, (lb_bytes){"second", 6}, LB_BLOCK, &progress));
+    if (strcmp(way, "cancel") == 0) check(lb_stream_cancel(stream));
+    if (strcmp(way, "close") == 0) lb_close(own);
+    while ((times_out || strcmp(way, "death") == 0) && has_an_item(stream)) continue;
+    if (strcmp(way, "leave") != 0) {
+        check(lb_stream_finish(stream));
+        while (has_an_item(stream)) continue;
+    }
+    lb_stream_free(stream);
+    lb_free(own);
+    puts("ended");
+}
+
 // Returns whether the response was right. If not, it has said why.
 static bool call_once(const lb_endpoint *endpoint, const lb_call *call, lb_bytes wanted, long *took_ns) {
     lb_result result;
@@ -144,7 +173,11 @@ static bool call_once(const lb_endpoint *endpoint, const lb_call *call, lb_bytes
 }
 
 static void obey(const lb_endpoint *endpoint, char *line) {
-    const char *verb = strsep(&line, " "), *peer = strsep(&line, " "), *method = strsep(&line, " ");
+    const char *verb = strsep(&line, " "), *peer = strsep(&line, " "), *method = strsep(&line, " \n");
+    if (strcmp(verb, "upload") == 0) {
+        upload(peer, method);
+        return;
+    }
     uint32_t request_bytes = strtoul(line, &line, 10), response_bytes = strtoul(line, &line, 10);
     size_t times = strtoul(line, &line, 10);
     if (request_bytes > MAX_BYTES || response_bytes > MAX_BYTES || times > MAX_TIMES) abort();

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use http_body_util::BodyExt;
 use lanebreak::{Bytes, CallError, Endpoint, Handler, HandlerError, Status};
 use lanebreak_completion::Kind;
-use lanebreak_stream::{Client, Exchange};
+use lanebreak_stream::{Client, Exchange, Receiver};
 use tokio::runtime::Runtime;
 use tonic::body::Body;
 
@@ -39,6 +39,7 @@ fn main() -> Result<()> {
         .handle("items", items.handler())
         .handle("items-fail", items.handler())
         .handle("items-hang", items.handler())
+        .handle("sink", lanebreak_stream::Server::new(sink).handler())
         .bind(env::args().nth(1).context("give HOST:PORT")?)?;
     println!("ready");
     for line in io::stdin().lines() {
@@ -88,6 +89,49 @@ async fn read_items(client: Client, length: usize, count: usize) -> Result<&'sta
     Ok("ok")
 }
 
+async fn sink(Exchange { mut requests, mut responses, .. }: Exchange) -> Result<(), HandlerError> {
+    // A task outlives the handler, so it reports every end.
+    let reading = tokio::spawn(async move {
+        while let Ok(Some(item)) = requests.recv().await {
+            let _ = responses.send(item).await;
+        }
+        println!("{}", if requests.recv().await.is_ok() { "whole" } else { "cut" });
+    });
+    Ok(reading.await?)
+}
+
+async fn upload(peer: &str, way: &str) -> Result<String> {
+    let endpoint = Endpoint::builder().bind("127.0.0.1:0")?;
+    let client = Client::new(&endpoint, peer, "sink");
+    let client = if way == "timeout" { client.with_timeout(Duration::from_millis(2_500)) } else { client };
+    let (mut sender, requests) = lanebreak_stream::channel();
+    sender.send("first").await?;
+    let mut responses = client.open(requests).await?;
+    responses.recv().await?;
+    println!("began");
+    sender.send("second").await?;
+    let mut responses = Some(responses);
+    match way {
+        "cancel" => responses = None,
+        "close" => endpoint.close(),
+        "timeout" | "death" => read_to_the_end(&mut responses).await,
+        _ => {}
+    }
+    if way == "leave" {
+        drop(sender)
+    } else {
+        sender.finish()
+    }
+    read_to_the_end(&mut responses).await;
+    Ok("ended".into())
+}
+
+async fn read_to_the_end(responses: &mut Option<Receiver>) {
+    while let Some(responses) = responses
+        && let Ok(Some(_)) = responses.recv().await
+    {}
+}
+
 async fn serve_grpc(request: http::Request<Body>) -> Result<http::Response<Body>> {
     if request.uri().path().ends_with("/hang") {
         println!("started");
@@ -104,8 +148,11 @@ fn request(request_bytes: usize, response_bytes: usize) -> Bytes {
 }
 
 async fn call(endpoint: Endpoint, line: String) -> Result<String> {
-    let [verb, peer, method, request_bytes, response_bytes, times] = Vec::from_iter(line.split(' '))[..]
-    else {
+    let words = Vec::from_iter(line.split(' '));
+    if let ["upload", peer, way] = words[..] {
+        return upload(peer, way).await;
+    }
+    let [verb, peer, method, request_bytes, response_bytes, times] = words[..] else {
         bail!("cannot read {line:?}")
     };
     let response_bytes = response_bytes.parse()?;

@@ -5,8 +5,10 @@ import signal
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack
+from itertools import product
 
 import pytest
+from grpc_rig import WAYS, Rig
 from hosts import Host
 from test_each_other import (
     HANDLER_FAILED,
@@ -56,6 +58,53 @@ def test_each_end_learns_of_the_others_death(language: str, callers: list[Host])
         assert [server.hear() for _ in doomed] == ["ended"] * len(doomed)
         server.kill()
         all_hear(callers, TIMED_OUT)
+
+
+# Each way in which an upload ends, and what its handler must see. After all but the last two, the client
+# still says that it has finished, as one does whose producer has stopped for the same reason.
+UPLOADS = {
+    "finish": "whole",
+    "cancel": "cut",
+    "timeout": "cut",
+    "close": "cut",
+    "leave": "cut",
+    "death": "cut",
+}
+
+
+@pytest.mark.parametrize(
+    ("language", "way"),
+    [
+        *product(["rust", "c", "go"], UPLOADS),
+        *product(["tonic", "proxies"], ["finish", "cancel", "timeout", "death"]),
+    ],
+)
+def test_only_an_upload_that_was_finished_looks_whole(language: str, way: str) -> None:
+    """Python and `lbgrpc` send one request, whole. A gRPC client has fewer ways to end."""
+    seen = upload_by_grpc(language, way) if language in WAYS else upload(language, way)
+    assert seen == UPLOADS[way]
+
+
+def upload(language: str, way: str) -> str:
+    with Host("rust", SERVER) as server, Host(language, "127.0.0.1:0") as client:
+        assert client.ask(f"upload {SERVER} {way}") == "began"
+        if way == "death":
+            client.kill()
+        else:
+            assert client.hear() == "ended"
+        return server.hear()
+
+
+def upload_by_grpc(name: str, way: str) -> str:
+    with ExitStack() as stack:
+        rig = Rig(stack, name)
+        call = rig.call(streams=True, stays_open=way != "finish", timeout=2.5 if way == "timeout" else 0)
+        call.beginning()
+        if way == "cancel":
+            call.cancel()
+        elif way == "death":
+            rig.client.kill()
+        return "whole" if call.fate() == "finished" else call.fate()
 
 
 @pytest.mark.parametrize("language", LANGUAGES)

@@ -110,6 +110,8 @@ func main() {
 			fmt.Println(play(step, string(must(os.ReadFile(words[1]))), kind == "go-into"))
 		} else if words[0] == "stream" {
 			fmt.Println(readItems(words))
+		} else if words[0] == "upload" {
+			fmt.Println(upload(words[1], words[2]))
 		} else if words[0] == "rounds" {
 			fmt.Println(waitsForARound())
 		} else {

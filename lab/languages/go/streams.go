@@ -48,3 +48,32 @@ func readItems(words []string) string {
 	}
 	return "ok"
 }
+
+func upload(peer, way string) string {
+	own, timeout := must(lanebreak.Open("127.0.0.1:0", lanebreak.Config{})), time.Hour
+	defer own.Close()
+	if way == "timeout" {
+		timeout = 2500 * time.Millisecond
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	stream := must(own.OpenStream(ctx, lanebreak.At(peer), "sink"))
+	must(0, stream.Send([]byte("first")))
+	must(stream.Receive())
+	fmt.Println("began")
+	must(0, stream.Send([]byte("second")))
+	switch way {
+	case "cancel":
+		cancel()
+	case "leave":
+		stream.Close()
+	case "close":
+		own.Close()
+	case "timeout", "death":
+		<-ctx.Done()
+	}
+	stream.Finish()
+	for range stream.Responses() {
+	}
+	return "ended"
+}
