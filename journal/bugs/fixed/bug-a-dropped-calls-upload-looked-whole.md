@@ -15,6 +15,8 @@ A channel with no sender looks like a stream that has ended. The task that reads
 
 Dropping the call or its response tells that task at once. It looks after each read, and sends nothing more. The same program then saw none in 58,623.
 
+The stream itself [has since taken this rule over](bug-an-upload-that-was-finished-after-its-cancellation-looked-whole.md).
+
 A producer that is dropped *before* its call has ended the upload, as with any tonic transport.
 
 ## Test

@@ -8,7 +8,7 @@ Users see: If `proxy in` is killed, or paused past a gRPC client's keepalive, th
 
 What to do: Retry `UNAVAILABLE` only for methods that are safe to repeat. A gRPC retry policy is safe only if it reaches a restarted proxy with the same address, user and `/dev/shm`.
 
-Proof: The client's own library makes up that status when its connection breaks, so a dead proxy cannot change it. gRPC gives a call no ID, so a program's retry looks like a new call.
+Proof: The client's own library makes up that status when its connection breaks, so a dead proxy cannot change it. gRPC gives a call no ID, so a program's retry looks like a new call. A policy's retry says that it is one, but not how its first attempt ended. One whose first attempt found no proxy, and never ran, has the same bytes.
 
 Other tools: With no proxy, a grpcio client with a retry policy also ran a call twice when its server was killed (tried).
 
@@ -27,6 +27,10 @@ gRPC retries no call that has had its response's headers. So the proxy was made 
 The handler then ran once. But HTTP/2 has no second set of headers, so every server's initial metadata was lost, and the interop tests failed. The status was still `UNAVAILABLE`, which a retry loop in the program would repeat.
 
 [The need for a policy](../fixed/bug-a-stopping-server-invited-retries-through-the-proxies.md) was removed instead.
+
+A review of the proof noted that a policy's retries could all be refused, unless this proxy had ended their first attempt. That was built, in the commit "Try refusing every policy's retry whose earlier attempt ended elsewhere".
+Both expected failures then passed. But `test_a_retry_policy_outlasts_an_orderly_restart_of_the_inlet` ended `UNKNOWN`, for a call that had never run. So would that of any client which starts before its proxy.
+The guide allows a policy only for methods that are safe to repeat, so the change would fail the programs that follow it, to guard those that do not. To exempt such methods the proxy needs a list of them, which is a new setting. A program's own retry would stay in any case.
 
 Counting a connection that breaks with open calls as a death was not built. Each client that exits amid a call would stop the retries of all others, and a proxy that wakes may read the retry before it sees the break.
 

@@ -1,5 +1,9 @@
 //! A pause counts the same wherever it falls, and whatever came just before it.
 
+use std::net::UdpSocket;
+use std::sync::atomic::AtomicBool;
+
+use lanebreak_test_support::expect_failure;
 use tokio::sync::mpsc::unbounded_channel;
 
 use crate::forged::{JOIN_UNANSWERED, TRUNK, frame};
@@ -68,4 +72,34 @@ async fn a_pause_of_a_server_amid_its_sweep_costs_a_patient_stream_no_patience()
         assert!(timeout(Duration::from_millis(200), patient.stopped()).await.is_err(), "it was given up");
     };
     tokio::join!(case(false), case(true));
+}
+
+/// A relay stands for a server that dies without a word, so soon after a first stream that the second needs no handshake.
+#[tokio::test]
+async fn a_stream_with_a_long_silence_that_never_reached_its_server_fails_as_a_call_would() {
+    let (relay, is_dead) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Arc::<AtomicBool>::default());
+    let serving = builder().alias(relay.local_addr().unwrap()).handle("talk", Server::new(repeat).handler());
+    let [serving, calling] = [serving, builder()].map(|builder| builder.bind("127.0.0.1:0").unwrap());
+    let client = Client::new(&calling, relay.local_addr().unwrap(), "talk");
+    let (server, caller, has_died) = (serving.address(), calling.address(), is_dead.clone());
+    std::thread::spawn(move || {
+        let mut packet = [0; 2_000];
+        while let Ok((length, from)) = lanebreak_test_support::receive(&relay, &mut packet) {
+            if !has_died.load(SeqCst) {
+                let _ = relay.send_to(&packet[..length], if from == server { caller } else { server });
+            }
+        }
+    });
+    client.call("echo").await.unwrap();
+    is_dead.store(true, SeqCst);
+    let ended = timeout(2 * LONG, client.with_silence(Duration::from_secs(60)).call("echo")).await;
+    if ended
+        .as_ref()
+        .is_ok_and(|ended| ended.as_ref().is_err_and(|error| error.outcome() == Outcome::NotExecuted))
+    {
+        return lanebreak_test_support::skip("the machine stalled, so a handshake came first");
+    }
+    expect_failure("bug-a-stream-to-a-dead-server-waits-out-its-silence", "it still waits", || {
+        assert!(ended.is_ok(), "it still waits");
+    });
 }

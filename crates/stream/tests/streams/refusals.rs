@@ -6,7 +6,7 @@ mod hosts;
 use std::net::ToSocketAddrs;
 use std::sync::Arc;
 
-use futures_util::FutureExt;
+use futures_util::TryFutureExt;
 use lanebreak::{Endpoint, Failure, Fault, Handler, Refusal, Service};
 use lanebreak_stream::{Client, Server};
 use lanebreak_test_support::in_own_network;
@@ -69,7 +69,8 @@ async fn a_stream_whose_open_its_server_cannot_read_is_not_executed() {
 async fn a_stream_whose_end_has_left_on_a_trunk_has_freed_its_place() {
     let may_end = Arc::new(Semaphore::new(0));
     let told = may_end.clone();
-    let server = Server::new(move |_| told.clone().acquire_owned().map(|permit| Ok(permit?.forget())));
+    let server =
+        Server::new(move |_| told.clone().acquire_owned().map_ok(|permit| permit.forget()).err_into());
     let endpoint = serve(&server.max_streams(1), "127.0.0.1:0");
     let call = |method, request: Vec<u8>| endpoint.for_streams().call(endpoint.address(), method, request);
     let mut were_taken = Vec::new();

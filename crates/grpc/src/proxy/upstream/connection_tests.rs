@@ -115,6 +115,8 @@ async fn taking_turns(count: usize, frozen: fn(usize) -> bool) -> (Vec<Connectio
 struct Probed {
     count: AtomicUsize,
     has_frozen: AtomicBool,
+    /// Those of the connections that are to freeze.
+    count_of_doomed: AtomicUsize,
 }
 
 async fn acknowledge(mut socket: TcpStream, freezes: bool, probed: Arc<Probed>) -> io::Result<()> {
@@ -127,6 +129,7 @@ async fn acknowledge(mut socket: TcpStream, freezes: bool, probed: Arc<Probed>) 
         socket.read_exact(&mut vec![0; head.length]).await?;
         if head.kind == SETTINGS && !head.has(ACK) && !(freezes && probed.has_frozen.load(Relaxed)) {
             probed.count.fetch_add(1, Relaxed);
+            probed.count_of_doomed.fetch_add(freezes.into(), Relaxed);
             socket.write_all(&[0, 0, 0, SETTINGS, ACK, 0, 0, 0, 0]).await?;
         }
     }
@@ -161,4 +164,25 @@ async fn many_idle_calls_take_turns_and_all_of_a_frozen_process_end_within_two_s
     assert_eq!(given_up(), []);
     pass(Duration::from_millis(600)).await;
     assert_eq!(given_up(), Vec::from_iter((0..COUNT).filter(|&nth| is_frozen(nth))));
+}
+
+/// It freezes just after its turn.
+#[tokio::test]
+async fn the_only_call_of_a_frozen_process_among_many_ends_within_two_seconds() {
+    let (connections, probed) = taking_turns(6 * PROBES_PER_INTERVAL, |nth| nth == 0).await;
+    tokio::time::pause();
+    pass(2 * PROBE_INTERVAL).await;
+    probed.count_of_doomed.store(0, Relaxed);
+    while probed.count_of_doomed.load(Relaxed) == 0 {
+        pass(Duration::from_millis(10)).await;
+    }
+    probed.has_frozen.store(true, Relaxed);
+    pass(Duration::from_secs(2)).await;
+    lanebreak_test_support::expect_failure(
+        "bug-a-frozen-worker-among-busy-ones-is-found-late",
+        "is still waited for",
+        || {
+            assert!(connections[0].probing.is_given_up(), "it is still waited for");
+        },
+    );
 }
