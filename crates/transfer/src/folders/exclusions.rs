@@ -59,7 +59,10 @@ impl Exclusions {
     }
 
     /// It does not look at the folders above `path`, since a walk enters no excluded one.
+    /// It asks whether the entry `is_a_folder` only if that matters, since the question may hang on a dead mount.
     pub fn cover(&self, path: &Path, is_a_folder: impl FnOnce() -> bool) -> bool {
-        self.matcher.as_ref().is_some_and(|matcher| matcher.matched(path, is_a_folder()).is_ignore())
+        let Some(matcher) = &self.matcher else { return false };
+        let [as_a_file, as_a_folder] = [false, true].map(|kind| matcher.matched(path, kind).is_ignore());
+        if as_a_file != as_a_folder && is_a_folder() { as_a_folder } else { as_a_file }
     }
 }

@@ -1,7 +1,6 @@
 //! A folder that is here: how its files are opened and listed, and where its links may lead.
 
 use std::collections::{BTreeMap, HashSet};
-use std::ffi::OsStr;
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -9,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant, SystemTime};
 
-use cap_std::fs::Dir;
+use cap_std::fs::{Dir, DirEntry};
 use lanebreak::layers::is_key_file;
 
 use super::exclusions::Exclusions;
@@ -144,7 +143,7 @@ impl Tree {
             let may_be_shared = self.look(&folder).is_ok_and(|it| !has_only_local_locks(it));
             for item in items.into_iter().flatten() {
                 let item = item?;
-                if self.is_excluded(&folder, &item.file_name()) {
+                if self.is_excluded(&folder, &item) {
                     continue;
                 }
                 let name = item
@@ -216,9 +215,10 @@ impl Tree {
         for folder in folders.chain([""]) {
             let opened = self.root.open_dir(self.way_to(folder)?)?;
             for item in opened.entries()? {
-                let (kind, name) = item.and_then(|item| Ok((item.file_type()?, item.file_name())))?;
+                let item = item?;
+                let (kind, name) = (item.file_type()?, item.file_name());
                 if name.as_encoded_bytes().starts_with(DRAFT_PREFIX.as_bytes())
-                    || self.is_excluded(folder, &name)
+                    || self.is_excluded(folder, &item)
                 {
                     continue;
                 }
@@ -234,9 +234,14 @@ impl Tree {
     }
 
     /// Drafts are never copied, but a walk must see them.
-    fn is_excluded(&self, folder: &str, name: &OsStr) -> bool {
-        let path = Path::new(folder).join(name);
-        let is_a_folder = || self.root.metadata(self.path.join(&path)).is_ok_and(|facts| facts.is_dir());
+    fn is_excluded(&self, folder: &str, item: &DirEntry) -> bool {
+        let name = item.file_name();
+        let path = Path::new(folder).join(&name);
+        // The listing gives the kind of a mount point without asking the mount.
+        let is_a_folder = || match item.file_type() {
+            Ok(kind) if kind.is_dir() || kind.is_file() => kind.is_dir(),
+            _ => self.root.metadata(self.path.join(&path)).is_ok_and(|facts| facts.is_dir()),
+        };
         !name.as_encoded_bytes().starts_with(DRAFT_PREFIX.as_bytes())
             && self.exclusions.cover(&path, is_a_folder)
     }

@@ -79,3 +79,41 @@ fn a_push_names_the_file_that_has_changed() {
     assert!(matches!(push.wait(), Err(TransferError::Changed)));
     assert_eq!(push.changed_file().unwrap(), "progress");
 }
+
+#[test]
+fn a_dead_mount_that_is_excluded_holds_up_no_copy() {
+    use std::io::Read;
+    use std::process::{Command, Stdio};
+    lanebreak_test_support::in_own_network(|| {
+        let (host, other) = (Host::server(builder()), Host::server(builder()));
+        write(host.path("run/weights"), 10);
+        // Nobody reads the device, so every request to the mount hangs until this shell's input is closed.
+        let mount = "mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 dead run/dataset";
+        let line = format!("mkdir run/dataset && exec 3<>/dev/fuse && {mount} && echo && cat");
+        let mut command = Command::new("sh");
+        command.args(["-c", &line]).current_dir(&host.root).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut daemon = command.spawn().unwrap();
+        if daemon.stdout.take().unwrap().read(&mut [0]).unwrap() == 0 {
+            daemon.wait().unwrap();
+            return lanebreak_test_support::skip("it needs /dev/fuse");
+        }
+        fn end<T>(mut copy: Transfer<T>) {
+            let result = lanebreak::block_for(std::pin::Pin::new(&mut copy), Duration::from_secs(20));
+            result.expect("it hangs").unwrap();
+        }
+        for (pattern, name) in [("dataset", "first"), ("dataset/", "second")] {
+            let options = || FolderOptions::default().exclude([pattern]).unwrap();
+            let (here, there) = (host.endpoint.address(), other.endpoint.address());
+            end(host.endpoint.push_folder_with(
+                there,
+                &format!("pushed-{name}"),
+                host.path("run"),
+                options(),
+            ));
+            end(other.endpoint.pull_folder_with(here, "run", other.path(name), options()));
+            assert_eq!(names(&other.path(name)), ["weights"]);
+        }
+        daemon.wait().unwrap();
+        assert!(sh(host.root.path(), "umount -l -c run/dataset"));
+    });
+}
