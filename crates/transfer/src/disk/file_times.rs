@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, UNIX_EPOCH};
 
 /// The kernel's own clock, at its coarsest.
-const CLOCK_TICK: Duration = Duration::from_millis(10);
+pub(crate) const CLOCK_TICK: Duration = Duration::from_millis(10);
 /// FAT keeps only even seconds.
 const FAT_MAGIC: u16 = 0x4d44;
 

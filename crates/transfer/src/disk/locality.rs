@@ -88,7 +88,8 @@ fn mount_field(file: impl AsFd, nth: usize) -> Option<String> {
 
 /// Opens what is below `folder` to read, unless that is on another mount, which may hang. Not every kernel can tell.
 pub(crate) fn open_on_this_mount(folder: &Dir, path: impl AsRef<Path>, flags: OFlags) -> io::Result<File> {
-    let flags = flags | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    // `openat2` refuses `O_NONBLOCK` beside `O_PATH`.
+    let flags = OFlags::CLOEXEC | if flags.contains(OFlags::PATH) { flags } else { flags | OFlags::NONBLOCK };
     match openat2(folder, path.as_ref(), flags, Mode::empty(), ResolveFlags::BENEATH | ResolveFlags::NO_XDEV)
     {
         Err(Errno::NOSYS | Errno::PERM) => open_with_flags(folder, path.as_ref(), flags),

@@ -56,10 +56,10 @@ pub struct Crowd {
 }
 
 /// What a puller remembers of its crowd from one attempt to the next. Only the source could introduce them again.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Acquaintances {
-    others: usize,
-    neighbours: Vec<SocketAddr>,
+    pub others: usize,
+    pub neighbours: Vec<SocketAddr>,
 }
 
 impl Acquaintances {

@@ -15,13 +15,14 @@ use futures_channel::oneshot;
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, stream};
-use lanebreak::{CallError, Failure, Fault, Refusal, block_for};
+use lanebreak::{CallError, Failure, Refusal, block_for};
 
-use super::crowd::{Acquaintances, Claim, Crowd};
+use super::crowd::{Claim, Crowd};
 use super::draft::Draft;
+use super::listener::{Listener, is_without_the_offer};
 use super::manifest::Part;
 use super::members::join_interval;
-use super::wire::{self, OF_A_PULLER, OF_THE_SOURCE, PieceMethods, Wanted};
+use super::wire::{self, OF_A_PULLER, OF_THE_SOURCE, PieceMethods, Token, Wanted};
 use crate::client::drains::Drains;
 use crate::client::link::{Link, PAUSE};
 use crate::client::ping::{PING_AFTER, PING_TIMEOUT, Watch};
@@ -49,26 +50,28 @@ enum Event {
 pub struct Fetch<'a> {
     link: &'a Link<'a>,
     draft: &'a Draft,
-    pub crowd: Crowd,
+    listener: &'a Listener,
+    crowd: Crowd,
     events: FuturesUnordered<LocalBoxFuture<'static, Event>>,
     stall_timer: StallTimer,
     watch: Watch,
     served_at: Instant,
     drains: Drains,
     pub source_is_wrong: bool,
-    /// Whether the source has last said that its folder may no longer be this version.
-    pub is_outdated: Option<bool>,
+    /// The source no longer has the offer.
+    pub is_outdated: bool,
     pub failed_write: Option<io::Error>,
 }
 
 impl<'a> Fetch<'a> {
-    pub fn new(link: &'a Link<'a>, draft: &'a Draft, acquaintances: Acquaintances) -> Self {
+    pub fn new(link: &'a Link<'a>, draft: &'a Draft, listener: &'a Listener) -> Self {
         let (events, stall_timer, drains, source_is_wrong, failed_write) = Default::default();
         let (crowd, watch, served_at) =
-            (Crowd::new(link.peer).knowing(acquaintances), link.watch.clone(), Instant::now());
+            (Crowd::new(link.peer).knowing(listener.acquaintances()), link.watch.clone(), Instant::now());
         Self {
             link,
             draft,
+            listener,
             crowd,
             events,
             stall_timer,
@@ -76,7 +79,7 @@ impl<'a> Fetch<'a> {
             served_at,
             drains,
             source_is_wrong,
-            is_outdated: None,
+            is_outdated: false,
             failed_write,
         }
     }
@@ -122,7 +125,7 @@ impl<'a> Fetch<'a> {
             holder.make_offers();
             let now = Instant::now();
             if !is_joining && now >= joined_at + pause {
-                let request = wire::encode(&(holder.manifest.id, true));
+                let request = wire::encode(&(self.listener.admission.offer, true));
                 self.events.push(
                     endpoint.call(self.link.peer, wire::JOIN, request).map(Event::Joined).boxed_local(),
                 );
@@ -174,21 +177,13 @@ impl<'a> Fetch<'a> {
             Ok(answer) => {
                 self.watch.on_answer();
                 self.on_served();
-                let (introductions, rest) = wire::decode(&answer).map_err(|_| self.link.garbled())?;
-                self.is_outdated = Some(matches!(wire::decode(rest), Ok((true, _))));
+                let (introductions, _) = wire::decode(&answer).map_err(|_| self.link.garbled())?;
                 self.crowd.meet(introductions, Instant::now());
+                self.listener.meet(self.crowd.acquaintances());
             }
             Err(error) => match &error.failure {
-                // It has restarted, and may have no store yet, or it has another version. A listing will tell.
-                Failure::Executed(Fault::Handler(_))
-                | Failure::NotExecuted(
-                    Refusal::UnknownMethod
-                    | Refusal::Forbidden
-                    | Refusal::KeyMismatch
-                    | Refusal::Untrusted(_)
-                    | Refusal::VersionMismatch { .. },
-                ) => {
-                    self.is_outdated = Some(true);
+                failure if is_without_the_offer(failure) => {
+                    self.is_outdated = true;
                     return Err(AttemptError::Stale);
                 }
                 Failure::NotExecuted(Refusal::Closed) => return Err(TransferError::Call(error).into()),
@@ -245,7 +240,7 @@ impl<'a> Fetch<'a> {
 
     /// A host whose offer is `declined` is told so, or it would keep a place for that piece.
     fn ask(&mut self, host: SocketAddr, wanted: Option<Wanted>, declined: Option<usize>) {
-        let request = wire::encode(&(self.draft.holder.manifest.id, wanted, declined));
+        let request = wire::encode(&(self.token_for(host), wanted, declined));
         let call = self.endpoint_for(host).call(host, self.methods_of(host).choose, request);
         self.events.push(call.map(move |answer| Event::Offered(host, answer)).boxed_local());
         self.crowd.asked.push(host);
@@ -270,7 +265,7 @@ impl<'a> Fetch<'a> {
     fn fetch(&mut self, claim: Claim, start: Bytes) {
         let (manifest, end) = (&self.draft.holder.manifest, start.len() + self.crowd.slice_bytes());
         let (request, is_last) = (
-            wire::encode(&(manifest.id, claim.part, start.len()..end)),
+            wire::encode(&(self.token_for(claim.host), claim.part, start.len()..end)),
             end >= manifest.bytes_of(claim.part),
         );
         let append =
@@ -311,6 +306,11 @@ impl<'a> Fetch<'a> {
             self.stall_timer.on_failure(self.link.caller(), &error.failure, took)?;
         }
         Ok(())
+    }
+
+    fn token_for(&self, host: SocketAddr) -> Token {
+        let admission = self.listener.admission;
+        if host == self.link.peer { admission.offer.0 } else { admission.pass }
     }
 
     fn methods_of(&self, host: SocketAddr) -> PieceMethods {

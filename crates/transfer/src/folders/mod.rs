@@ -7,6 +7,7 @@
 mod catalog;
 mod changes;
 mod crowd;
+mod dates;
 mod draft;
 mod exclusions;
 mod fetch;
@@ -14,6 +15,7 @@ mod hidden;
 mod holder;
 mod hub;
 mod intake;
+mod listener;
 mod manifest;
 mod members;
 mod modes;
@@ -37,6 +39,7 @@ mod tree;
 mod watch;
 mod window;
 mod wire;
+mod word;
 
 pub(crate) use self::intake::Intake;
 pub use self::options::FolderOptions;
@@ -44,3 +47,6 @@ pub(crate) use self::pull::Pull;
 pub(crate) use self::push::FolderPush;
 pub(crate) use self::service::handlers;
 pub use self::share::Share;
+
+#[cfg(test)]
+mod version_model_tests;

@@ -2,24 +2,24 @@
 //!
 //! A version is pinned whole or not at all. Each block is still checked by its hash.
 //! A pinned version is also [watched](Watch), since one that was written to before its removal may be half of a save.
+//! Its [`Dates`] tell whether it may be half of a removal.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use lanebreak::fork::{PerProcess, Unshared};
 use rustix::process::{Resource, getrlimit};
 
-use super::manifest::{Entry, ManifestId};
+use super::dates::{Dates, facts_of};
+use super::manifest::Entry;
 use super::survey::Survey;
 use super::tree::Tree;
 use super::watch::Watch;
-use super::wire;
-use crate::client::link::Link;
 use crate::common::descriptors::leaves_many_to_spare;
 use crate::disk::baseline::opened_to_read;
 use crate::disk::ground::Ground;
@@ -59,6 +59,7 @@ pub struct OpenFiles {
     /// No write that bears on the version can escape the watch.
     is_watched_whole: bool,
     ground: Ground,
+    dates: Dates,
     /// This version's part of [`PINNED`].
     count: usize,
 }
@@ -121,25 +122,6 @@ impl Pins {
     }
 }
 
-/// Keeps a source's pins from expiring while its puller works at its own disk, until this is dropped.
-pub struct KeepAlive {
-    _stop: mpsc::Sender<()>,
-}
-
-impl KeepAlive {
-    pub fn of(link: &Link<'_>, id: ManifestId) -> io::Result<Self> {
-        let (endpoint, source, (_stop, stopped)) = (link.endpoint.clone(), link.peer, mpsc::channel());
-        std::thread::Builder::new().name("lb-keep-pins".into()).spawn(move || {
-            let mut _call = None;
-            while stopped.recv_timeout(IDLE_AFTER / 5) == Err(mpsc::RecvTimeoutError::Timeout) {
-                // This asks for none of the manifest's bytes.
-                _call = Some(endpoint.call(source, wire::MANIFEST, wire::encode(&(id, 0_usize, 0_usize))));
-            }
-        })?;
-        Ok(Self { _stop })
-    }
-}
-
 fn expire(pins: &Weak<Pins>) {
     while let Some(left) = pins.upgrade().and_then(|pins| pins.time_left()) {
         std::thread::sleep(left);
@@ -155,8 +137,10 @@ impl OpenFiles {
         let (top, count) = (Unshared::new(open("")?), entries.len() + OWN_DESCRIPTORS);
         let reserve = |pinned| Some(pinned + count).filter(|&total| total <= limit);
         let ground = (count <= limit).then(|| ground_of(tree, entries))??;
+        let dates = Dates::read(&top, entries).ok()?;
         PINNED.get().fetch_update(Relaxed, Relaxed, reserve).ok()?;
-        let mut files = Self { top, by_entry: Vec::new(), watch, is_watched_whole: false, ground, count };
+        let mut files =
+            Self { top, by_entry: Vec::new(), watch, is_watched_whole: false, ground, dates, count };
         if !leaves_many_to_spare(&tree.root, count) {
             return None;
         }
@@ -172,11 +156,13 @@ impl OpenFiles {
         (tree.seems_written_to(survey) == Some(false)).then_some(files)
     }
 
-    /// Whether the version's folder has lost an entry or its name, though no volume has gone, and nothing had been written to it.
+    /// Whether the version's folder has lost an entry or its name, though no volume has gone, and the version is known to be whole.
     pub fn have_outlived_their_folder(&self, tree: &Tree, survey: &Survey) -> bool {
-        let is_lost = self.have_lost_their_name(tree)
-            || survey.manifest.entries.iter().any(|entry| tree.look(&entry.path).is_err_and(is_missing));
-        is_lost
+        // From the pinned folder, so that a rename hides no removal.
+        let has_gone = |entry: &Entry| facts_of(&self.top, &entry.path).is_err_and(is_missing);
+        let gone = Vec::from_iter(survey.manifest.entries.iter().map(has_gone));
+        (self.have_lost_their_name(tree) || gone.contains(&true))
+            && self.dates.show_a_whole_version(&gone)
             && self.is_watched_whole
             && ground_of(tree, &survey.manifest.entries).is_some_and(|now| now.has_stood_since(&self.ground))
             && self.are_unwritten(survey)

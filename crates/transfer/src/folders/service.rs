@@ -8,7 +8,7 @@ use super::catalog::Catalog;
 use super::exclusions::Exclusions;
 use super::holder::{self, for_pullers};
 use super::intake::Intake;
-use super::wire::{self, JOIN, LIST, MANIFEST, OF_THE_SOURCE};
+use super::wire::{self, JOIN, LIST, MANIFEST, OF_THE_SOURCE, OfferId, WORD};
 use crate::client::link::MAX_PART_BYTES;
 use crate::common::error::ServerError;
 use crate::common::error::answering;
@@ -24,7 +24,7 @@ pub(crate) fn handlers(intake: Option<Arc<Intake>>) -> Vec<(&'static str, Handle
         let refuse = Handler::inline(answering(|_| {
             Err(ServerError::Other("it serves no folder, only single objects".into()))
         }));
-        let methods = [LIST, MANIFEST, JOIN, wire::PUSH, OF_THE_SOURCE.choose, OF_THE_SOURCE.fetch];
+        let methods = [LIST, MANIFEST, JOIN, WORD, wire::PUSH, OF_THE_SOURCE.choose, OF_THE_SOURCE.fetch];
         return methods.map(|method| (method, for_pullers(refuse.clone()))).into();
     };
     let (catalog, requests) = (
@@ -38,22 +38,27 @@ pub(crate) fn handlers(intake: Option<Arc<Intake>>) -> Vec<(&'static str, Handle
         let (list, rest) = wire::decode(request.body())?;
         let (exclusions, rest) = Exclusions::decode(rest)?;
         let (arrived, _) = wire::decode(rest)?;
-        let (listing, details) = listed.list(&list, &exclusions, arrived)?;
+        let (listing, details) = listed.list(&list, &exclusions, arrived, request)?;
         Ok(wire::encode(&(listing, details)))
     };
     let described = catalog.clone();
     let manifest = move |request: &Request| {
-        let ((id, offset), rest) = wire::decode(request.body())?;
-        let bytes = wire::decode(rest).map_or(MAX_PART_BYTES, |(bytes, _)| MAX_PART_BYTES.min(bytes));
+        let ((id, offset, bytes), _) = wire::decode(request.body())?;
         let encoded = described.find(id).ok_or(ServerError::Stale)?.holder.manifest.encoded.clone();
         let start = encoded.len().min(offset);
-        Ok(encoded.slice(start..encoded.len().min(start + bytes)))
+        Ok(encoded.slice(start..encoded.len().min(start + MAX_PART_BYTES.min(bytes))))
     };
     let joined = catalog.clone();
     let join = move |request: &Request| {
         let ((id, is_pulling), _) = wire::decode(request.body())?;
         Ok(wire::encode(&joined.find(id).ok_or(ServerError::Stale)?.join(request.peer(), is_pulling)))
     };
+    let watched = catalog.clone();
+    let word = move |request: &Request| {
+        let ((id, has_a_crowd), _) = wire::decode(request.body())?;
+        Ok(wire::encode(&watched.find(id).ok_or(ServerError::Stale)?.word(has_a_crowd)))
+    };
+    let find = move |offer, _: &Request| Some(catalog.find(OfferId(offer))?.holder.clone());
     let push = move |request: &Request| {
         let _permit = requests.take(request.peer()).ok_or(ServerError::Busy)?;
         intake.answer(request)
@@ -62,9 +67,8 @@ pub(crate) fn handlers(intake: Option<Arc<Intake>>) -> Vec<(&'static str, Handle
         (LIST, for_pullers(Handler::blocking(answering(list)))),
         (MANIFEST, for_pullers(Handler::inline(answering(manifest)))),
         (JOIN, for_pullers(Handler::inline(answering(join)))),
+        (WORD, for_pullers(Handler::inline(answering(word)))),
         (wire::PUSH, Handler::blocking(answering(push)).permit_caller_if(|access, _| access.allows(PUSH))),
     ];
-    own.into_iter()
-        .chain(holder::handlers(OF_THE_SOURCE, workload, move |id| Some(catalog.find(id)?.holder.clone())))
-        .collect()
+    own.into_iter().chain(holder::handlers(OF_THE_SOURCE, workload, find)).collect()
 }

@@ -1,6 +1,7 @@
 //! A puller's serving of the version that it pulls, during the pull and for as long afterwards as others need it.
 //!
-//! A peer names a piece by the manifest's hash and a number, and never by a path. So it can get nothing else.
+//! A peer shows the pass that the source has given it for this offer, so a puller serves only those whom the source does.
+//! It names a piece by a number, and never by a path. So it can get nothing else.
 
 use std::pin::Pin;
 use std::sync::atomic::AtomicBool;
@@ -10,13 +11,14 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use atomic_waker::AtomicWaker;
-use lanebreak::Endpoint;
-use lanebreak::block_for;
+use lanebreak::{Endpoint, Handler, Request, block_for};
 
-use super::holder::{self, Holder};
+use super::holder::{self, Holder, for_pullers};
+use super::listener::{Listener, Listening};
 use super::members::{JOIN_EVERY, join_interval};
-use super::wire::{self, Introductions, OF_A_PULLER};
+use super::wire::{self, Introductions, NEWS, OF_A_PULLER, Token};
 use crate::client::link::Link;
+use crate::common::error::{ServerError, answering};
 use crate::lock;
 
 /// A host that has been asked for no piece for so long is not missed, even if some others still pull.
@@ -24,31 +26,46 @@ const UNASKED_FOR: Duration = Duration::from_secs(2);
 const LINGER_AT_MOST: Duration = Duration::from_secs(60);
 
 /// What one endpoint shares.
-type Shared = Mutex<Vec<Arc<Holder>>>;
+type Shared = Mutex<Vec<(Arc<Holder>, Arc<Listener>)>>;
 
 /// Serves a holder's pieces until it is dropped.
 pub struct Sharing {
     endpoint: Endpoint,
     holder: Arc<Holder>,
+    listener: Arc<Listener>,
 }
 
 impl Sharing {
-    pub fn begin(endpoint: &Endpoint, holder: &Arc<Holder>) -> Self {
+    pub fn begin(endpoint: &Endpoint, holder: &Arc<Holder>, listener: &Arc<Listener>) -> Self {
         let shared = endpoint.extension::<Shared>();
-        lock(&shared).push(holder.clone());
-        let find = move |id| lock(&shared).iter().rfind(|holder| holder.manifest.id == id).cloned();
-        for (method, handler) in holder::handlers(OF_A_PULLER, Arc::default(), find) {
+        lock(&shared).push((holder.clone(), listener.clone()));
+        let find = move |pass: Token, request: &Request| {
+            lock(&shared).iter().rfind(|(_, it)| it.admission.offer.pass_for(request) == pass).cloned()
+        };
+        let find_to_tell = find.clone();
+        endpoint.handle(
+            NEWS,
+            for_pullers(Handler::inline(answering(move |request| {
+                let (pass, _) = wire::decode(request.body())?;
+                let (holder, listener) = find_to_tell(pass, request).ok_or(ServerError::Stale)?;
+                holder.note_a_request();
+                Ok(wire::encode(&listener.news()))
+            }))),
+        );
+        let find_holder = move |pass, request: &Request| Some(find(pass, request)?.0);
+        for (method, handler) in holder::handlers(OF_A_PULLER, Arc::default(), find_holder) {
             endpoint.handle(method, handler);
         }
-        Self { endpoint: endpoint.clone(), holder: holder.clone() }
+        Self { endpoint: endpoint.clone(), holder: holder.clone(), listener: listener.clone() }
     }
 
     /// Goes on in the background, if other hosts were pulling too.
-    pub fn linger(self, link: &Link<'_>, has_company: bool) -> Share {
+    pub fn linger(self, link: &Link<'_>, listening: Listening) -> Share {
         let (share, source) = (Share(Arc::default()), link.peer);
         let end = End(share.0.clone());
-        let (began, request) = (Instant::now(), wire::encode(&(self.holder.manifest.id, false)));
-        if !has_company {
+        let (began, request) = (Instant::now(), wire::encode(&(self.listener.admission.offer, false)));
+        self.listener.on_commit();
+        if !self.listener.acquaintances().are_any() {
             // Otherwise the next host to come would wait for this one.
             self.endpoint.send(source, wire::JOIN, request);
             return share;
@@ -76,7 +93,7 @@ impl Sharing {
                 std::thread::sleep(JOIN_EVERY);
                 self.holder.make_offers();
             }
-            drop((self, end));
+            drop((self, listening, end));
         };
         // Without a thread it stops now, which costs the others only time.
         let _ = std::thread::Builder::new().name("lb-share".into()).spawn(serve);
@@ -86,7 +103,7 @@ impl Sharing {
 
 impl Drop for Sharing {
     fn drop(&mut self) {
-        lock(&self.endpoint.extension::<Shared>()).retain(|holder| !Arc::ptr_eq(holder, &self.holder));
+        lock(&self.endpoint.extension::<Shared>()).retain(|(_, it)| !Arc::ptr_eq(it, &self.listener));
     }
 }
 

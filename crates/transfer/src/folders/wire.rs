@@ -4,6 +4,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use lanebreak::Request;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -14,22 +15,25 @@ use crate::common::error::AttemptError;
 pub(super) use crate::common::message::{decode, encode};
 use crate::disk::ground::Ground;
 
-/// A [`List`], the patterns to exclude and any id of a version that has wholly arrived in, and a [`Listing`] and its [`Details`] out.
+/// A [`List`], the patterns to exclude and any offer that has wholly arrived in, and a [`Listing`] and its [`Details`] out.
 pub const LIST: &str = "lanebreak.folder.list";
-/// A manifest's id, an offset and perhaps a length in, and up to [`MAX_PART_BYTES`](crate::client::link::MAX_PART_BYTES) of the manifest out.
+/// An offer, an offset and a length in, and up to [`MAX_PART_BYTES`](crate::client::link::MAX_PART_BYTES) of the manifest out.
 pub const MANIFEST: &str = "lanebreak.folder.manifest";
-/// A manifest's id, and whether the caller still lacks some of it, in. [`Introductions`] out, and then perhaps whether
-/// the folder seems to have been written to.
+/// An offer, and whether the caller still lacks some of it, in. [`Introductions`] out.
 pub const JOIN: &str = "lanebreak.folder.join";
+/// An offer, and whether the caller knows of other pullers, in. The source's [`Word`](super::word::Word) out.
+pub const WORD: &str = "lanebreak.folder.word";
+/// A pass in, and a puller's [`News`](super::word::News) out.
+pub const NEWS: &str = "lanebreak.share.news";
 /// A push's ticket and a [`Push`] in, and its [`Stage`] out.
 pub const PUSH: &str = "lanebreak.folder.push";
 
-/// How pieces are had from one kind of host.
+/// How pieces are had from one kind of host. A request begins with the offer for the source, and with the pass for a puller.
 #[derive(Clone, Copy)]
 pub struct PieceMethods {
-    /// A manifest's id, any [`Wanted`] and any offer that is declined in. A piece's number out as soon as one can be offered, or none after a while.
+    /// Any [`Wanted`] and any offer that is declined in. A piece's number out as soon as one can be offered, or none after a while.
     pub choose: &'static str,
-    /// A manifest's id, a [`Part`] and any range of its bytes in, and those bytes out.
+    /// A [`Part`] and any range of its bytes in, and those bytes out.
     pub fetch: &'static str,
 }
 
@@ -38,36 +42,64 @@ pub const OF_THE_SOURCE: PieceMethods =
 pub const OF_A_PULLER: PieceMethods =
     PieceMethods { choose: "lanebreak.share.choose", fetch: "lanebreak.share.fetch" };
 
+/// Names one [offer](super::offered), and so one folder's pins and watch, where a manifest's id would name only contents.
+/// It is a secret of the source and of those whom that lets pull, and is sent to nobody else.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct OfferId(pub Token);
+
+pub type Token = [u8; 32];
+
+impl OfferId {
+    pub fn random() -> Self {
+        let mut secret = Token::default();
+        getrandom::fill(&mut secret).expect("the system has a random generator");
+        Self(secret)
+    }
+
+    /// By this a puller knows a `caller` that the source has let pull. A host that overhears it has another identity.
+    pub fn pass_for(&self, caller: &Request) -> blake3::Hash {
+        blake3::keyed_hash(&self.0, caller.identity().unwrap_or_default().as_bytes())
+    }
+}
+
+/// What the source gives to one puller.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Admission {
+    pub offer: OfferId,
+    pub pass: Token,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct List<'a> {
     pub name: &'a str,
     /// From the last [`Listing::Pending`].
     pub survey: Option<u64>,
-    /// A version of which the source itself has sent a wrong block.
-    pub doubted: Option<ManifestId>,
+    /// An offer of which the source itself has sent a wrong block.
+    pub doubted: Option<OfferId>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Listing {
     /// Ask again, for this survey or a later one.
     Pending(u64),
-    Ready {
-        id: ManifestId,
-        manifest_bytes: usize,
-        /// The folder's name with no link in it, if a request can give that.
-        name: Option<String>,
-    },
+    /// Version 0.2 had its `Ready` here. So each release finds the other's malformed, and says to run the same at both ends.
+    Retired,
     /// The folder lost files during the survey.
     Shrinking,
     /// The version that has arrived was removed or replaced, and had not been written to.
     Outlived,
+    Ready {
+        id: ManifestId,
+        manifest_bytes: usize,
+        admission: Admission,
+    },
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Details {
     /// Names this run of the server.
     pub server: u64,
-    /// As in [`Listing::Ready`].
+    /// The folder's name with no link in it, if a request can give that.
     pub name: Option<String>,
     /// If the folder may still have a writer, after how long to look at it again.
     pub settles_in: Option<Duration>,

@@ -77,3 +77,31 @@ fn a_transfer_follows_its_servers_name_though_another_server_has_the_old_address
         assert!(contents(&client_root.path().join("copy")) == contents(&root.path().join("model")));
     });
 }
+
+#[test]
+fn a_puller_serves_no_member_that_its_source_has_not_let_pull() {
+    let ca = Authority::new("root");
+    let [trainer, worker, router] = ["trainer", "worker", "router"].map(|name| ca.folder_for(name));
+    let server = Host::server(certified(&trainer).link_gbps(0.1).allow("worker", ["transfer.pull"]));
+    write(server.path("model/shard"), 24 * MIB);
+    let [puller, peer, outsider] = [&worker, &worker, &router].map(|files| host(certified(files)));
+    let pull = puller.pull(&server, "model", "copy");
+    eventually("the first pieces arrive", || pull.progress().done_bytes >= 6 * MIB as u64);
+    let list = postcard::to_vec(&("model", [0_u8; 4])).unwrap();
+    let listing =
+        peer.endpoint.call(server.endpoint.address(), "lanebreak.folder.list", list).wait().unwrap();
+    let (_, id, _, _offer, pass): (u8, [u8; 32], usize, [u8; 32], [u8; 32]) =
+        postcard::take_from_bytes(&listing).unwrap().0;
+    // The pull's last look gets no answer, so it goes on serving.
+    let kept = std::sync::Mutex::new(Vec::new());
+    let keep = lanebreak::Handler::deferred(move |_, it| kept.lock().unwrap().push(it));
+    server.endpoint.handle("lanebreak.folder.list", keep);
+    let is_served = |caller: &Host, token: [u8; 32]| {
+        let request = postcard::to_vec(&(token, 0_usize, 1_u64)).unwrap();
+        caller.endpoint.call(puller.endpoint.address(), "lanebreak.share.fetch", request).wait().is_ok()
+    };
+    eventually("a worker is served", || is_served(&peer, pass));
+    assert!(!is_served(&outsider, id), "the folder's ID is no secret");
+    assert!(!is_served(&outsider, pass), "a pass is only its owner's");
+    assert!(is_served(&peer, pass));
+}

@@ -3,7 +3,7 @@
 use std::os::unix::fs::FileExt;
 
 use lanebreak_test_support::{in_own_network, in_own_process};
-use lanebreak_transfer::FolderOptions;
+use lanebreak_transfer::{FolderId, FolderOptions};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::changes::sender;
@@ -55,6 +55,72 @@ fn pulls_of_two_versions_of_one_name_each_get_their_own() {
     assert!(hosts[0].has("copy", &versions[0]) && hosts[1].has("copy", &versions[1]));
 }
 
+/// Pulls `model` once `before` has run, and runs `during` amid the pull. Gives whether the version arrived, or was `Changed`.
+fn is_delivered(before: &str, excluded: &[&str], during: &str) -> bool {
+    let (client, server) = (Host::client(), sender());
+    assert!(sh(server.root.path(), before));
+    let options = FolderOptions::default().exclude(excluded.iter().copied()).unwrap();
+    let id = FolderId::of(server.path("model"), options.clone()).unwrap();
+    let pull =
+        client.endpoint.pull_folder_with(server.endpoint.address(), "model", client.path("copy"), options);
+    has_begun(&pull);
+    assert!(sh(server.root.path(), during));
+    match finish(pull) {
+        Err(TransferError::Changed) => false,
+        result => {
+            result.is_ok_and(|_| FolderId::of(client.path("copy"), Default::default()).unwrap() == id)
+                || panic!("{before}, then {during}: neither that version nor Changed")
+        }
+    }
+}
+
+#[test]
+fn what_a_removal_has_left_is_not_delivered_if_the_removal_goes_on() {
+    for (before, during) in [
+        ("rm model/shard-0", "rm model/shard-3"),
+        ("rm model/shard-0 && sleep 0.1 && cp -al model backup", "rm -r model"),
+        ("mkdir model/sub && mv model/shard-[01] model/sub && sleep 0.1 && rm model/sub/*", "rm -r model"),
+        ("rm model/shard-0 && sleep 1.1 && touch model/moving.log", "rm model/shard-3 && mv model away"),
+    ] {
+        assert!(!is_delivered(&format!("sleep 0.1 && {before}"), &["*.log"], during), "{before}");
+    }
+}
+
+#[test]
+fn a_mix_of_two_saves_is_not_delivered_if_the_older_one_is_then_deleted() {
+    let save_over = "sleep 1.1 && echo new > model/new-shard";
+    assert!(!is_delivered(save_over, &[], "rm model/shard-*"));
+    assert!(!is_delivered(save_over, &[], "rm model/shard-* && mv model final"));
+}
+
+#[test]
+fn a_version_whose_last_change_was_no_removal_outlasts_its_folder() {
+    for before in [
+        "echo new > model/tmp && sleep 0.1 && mv model/tmp model/index",
+        "cp -al model backup && chmod -R a-w model/*",
+        "cp -a model other && rm -r model && mv other model",
+    ] {
+        assert!(is_delivered(&format!("sleep 0.1 && {before}"), &[], "rm -r model"), "{before}");
+    }
+    assert!(is_delivered("sleep 0.1 && rm model/shard-0", &[], "mv model away"));
+}
+
+#[test]
+fn a_pull_keeps_its_pins_after_a_pull_of_another_folder_with_the_same_contents() {
+    let (hosts, server) = ([(); 2].map(|()| Host::client()), sender());
+    write(server.path("model/shard-4"), 72 * MIB);
+    assert!(sh(server.root.path(), "cp -al model best"));
+    let (whole, earlier) = (contents(&server.path("model")), hosts[0].pull(&server, "best", "copy"));
+    has_begun(&earlier);
+    drop(earlier);
+    let pull = hosts[1].pull(&server, "model", "copy");
+    // That takes longer than idle pins last.
+    eventually("most arrives", || pull.progress().done_bytes >= 72 * MIB as u64);
+    fs::remove_dir_all(server.path("model")).unwrap();
+    finish(pull).unwrap();
+    assert!(hosts[1].has("copy", &whole));
+}
+
 /// The pull's version was a save in progress.
 #[test]
 fn a_version_whose_folder_gains_a_file_and_is_then_removed_is_not_delivered() {
@@ -91,7 +157,7 @@ fn a_version_that_is_written_to_and_renamed_at_once_is_not_delivered() {
         write(&server.path("model"));
         fs::rename(server.path("model"), server.path("final")).unwrap();
         let result = finish(pull);
-        assert!(matches!(result, Err(TransferError::NotFound { .. })), "write {nth}: {result:?}");
+        assert!(matches!(result, Err(TransferError::Changed)), "write {nth}: {result:?}");
         assert!(!client.path("copy").exists());
     }
 }
@@ -114,7 +180,7 @@ fn a_version_that_is_written_to_behind_a_link_and_then_renamed_is_not_delivered(
         eventually("the first files arrive", || pull.progress().done_bytes >= 8 * MIB as u64);
         assert!(sh(server.root.path(), &format!("echo new > new && mv new {target} && mv model final")));
         let result = finish(pull);
-        assert!(matches!(result, Err(TransferError::NotFound { .. })), "{link}: {result:?}");
+        assert!(matches!(result, Err(TransferError::Changed)), "{link}: {result:?}");
     }
 }
 
@@ -149,7 +215,7 @@ fn a_version_that_is_written_to_through_an_open_map_and_then_renamed_is_not_deli
     map[0] = !std::hint::black_box(map[0]);
     fs::rename(server.path("model"), server.path("final")).unwrap();
     let result = finish(pull);
-    assert!(matches!(result, Err(TransferError::NotFound { .. })), "{result:?}");
+    assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
 }
 
 #[test]
@@ -164,7 +230,7 @@ fn a_write_to_a_subfolder_with_two_names_counts_unless_both_leave_it_out() {
         has_begun(&pull);
         assert!(sh(server.root.path(), "echo new > model/step-1/index && mv model final"));
         let result = finish(pull);
-        assert!(matches!(result, Err(TransferError::NotFound { .. })), "{link}: {result:?}");
+        assert!(matches!(result, Err(TransferError::Changed)), "{link}: {result:?}");
     }
 }
 
@@ -181,7 +247,7 @@ fn a_version_that_gains_a_pushed_subfolder_and_is_then_renamed_is_not_delivered(
         &format!("echo new > model/optimizer/state && rm {mark} && mv model final")
     ));
     let result = finish(pull);
-    assert!(matches!(result, Err(TransferError::NotFound { .. })), "{result:?}");
+    assert!(matches!(result, Err(TransferError::Changed)), "{result:?}");
 }
 
 #[test]
@@ -209,6 +275,7 @@ fn a_pull_delivers_its_whole_version_though_what_has_its_name_then_cannot_be_lis
     {
         let (client, server) = (Host::client(), sender());
         std::os::unix::fs::symlink("shard-0", server.path("model/best")).unwrap();
+        assert!(sh(server.root.path(), "touch -h model/*"));
         let (whole, pull) = (contents(&server.path("model")), client.pull(&server, "model", "copy"));
         has_begun(&pull);
         assert!(sh(server.root.path(), line));
