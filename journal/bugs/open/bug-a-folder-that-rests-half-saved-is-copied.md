@@ -20,7 +20,7 @@ A test writes one shard, copies the folder, and then writes the second. The copy
 
 Nothing in a folder says that more is to come. The copy is exactly what the folder held from before its start until its commit. So is that of a mount point that was bare when the pull first saw it.
 
-Hosts that pull together finish without their source, as the guide promises (Q101). It [warns them of a change while it lives](../fixed/bug-a-crowd-missed-files-that-came-before-its-source-died.md), and nobody can afterwards.
+Hosts that pull together finish without their source, as the guide promises (Q101). It [warns them of a change while it lives](../fixed/bug-a-crowd-missed-files-that-came-before-its-source-died.md), and nobody can afterwards. [The rule for one whole version](../../decisions/one-whole-version.md) lists what else looks like a finished folder.
 
 ## What was tried
 
