@@ -1,27 +1,38 @@
-//! Where this process's key files are, so that a file server neither serves nor replaces one.
+//! Where this process's key files are, and which keys it has held, so that a file server neither serves nor replaces one.
 //!
 //! A key file is known by its inode, so hard links, symbolic links and other spellings make no difference. A version that a rename
 //! has replaced may still hold keys that are in use, so it counts as a key file until it is written to.
 //!
+//! Any other file [holds keys](holds_keys) by its contents, as a backup does, or a new key file before its rename.
+//!
 //! Each reading of a key file notes where it is. A question about the key file's own file system looks again. A question about any
 //! other uses the last note, so a key file on a mount that hangs stops no transfer elsewhere.
 
+use std::borrow::Borrow;
 use std::collections::VecDeque;
 use std::ffi::{OsStr, OsString};
-use std::fs::Metadata;
-use std::os::unix::fs::MetadataExt;
+use std::fs::{File, Metadata};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use rustc_hash::FxHashMap;
+use lanebreak_proto::Keys;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::base::error::KEY_FILE_VARIABLE;
 use crate::fork::PerProcess;
 
 /// The most versions of one key file that are remembered.
 const MAX_VERSIONS: usize = 256;
 /// Linux follows no more symbolic links in one path.
 const MAX_LINKS: usize = 40;
+/// A longer file is not searched for keys. This has room for some 3,000.
+const MAX_SEARCHED_BYTES: u64 = 256 << 10;
+/// A key is remembered by its voucher for this, which tells nothing of the key.
+const CLAIM: &[u8] = b"a key of this process";
 
+static HELD_KEYS: PerProcess<Mutex<FxHashSet<[u8; 16]>>> = PerProcess::new();
 static KEY_FILES: PerProcess<Mutex<FxHashMap<PathBuf, Location>>> = PerProcess::new();
 
 #[derive(Default)]
@@ -81,6 +92,40 @@ pub(crate) fn note(path: &Path) {
     file.iter().for_each(|file| location.add(file));
 }
 
+/// Notes that an endpoint holds `keys`. Other hosts may accept them for longer than it does, so they are never forgotten.
+pub(crate) fn note_keys(keys: &Keys) {
+    held_keys().extend(keys.vouchers(CLAIM));
+}
+
+/// Notes the key file that the environment names. An endpoint with only a certificate does not read that, but other hosts may.
+pub fn note_key_file_of_environment() {
+    let path = std::env::var_os(KEY_FILE_VARIABLE).map(PathBuf::from);
+    // A pipe can be read only once.
+    let Some(path) = path.filter(|path| path.is_file()) else { return };
+    if let Ok(keys) = crate::read_keys(path) {
+        note_keys(&keys);
+    }
+}
+
+/// Whether a file begins as a key file does, and has a key that this process has held. It is opened only if it is short enough.
+pub fn holds_keys<F: Borrow<File>>(
+    facts: &Metadata,
+    open: impl FnOnce() -> io::Result<F>,
+) -> io::Result<bool> {
+    if !facts.is_file() || !(1..=MAX_SEARCHED_BYTES).contains(&facts.len()) {
+        return Ok(false);
+    }
+    let mut bytes = vec![0; facts.len() as usize];
+    let length = open()?.borrow().read_at(&mut bytes, 0)?;
+    let lines = bytes[..length].split(|byte| b"\n\r".contains(byte)).map(String::from_utf8_lossy);
+    let is_blank = |line: &str| {
+        let mut letters = line.chars().filter(|&letter| !letter.is_whitespace() && letter != '\u{feff}');
+        letters.next().is_none_or(|first| first == '#')
+    };
+    let keys = lines.filter(|line| !is_blank(line)).map_while(|line| line.parse::<Keys>().ok());
+    Ok(keys.flat_map(|keys| keys.vouchers(CLAIM)).any(|voucher| held_keys().contains(&voucher)))
+}
+
 /// Whether `file` is one from which this process has read keys, or has since taken the place of one.
 pub fn is_key_file(file: &Metadata) -> bool {
     let is_current = |path: &PathBuf| {
@@ -123,6 +168,10 @@ fn entries_of(path: &Path) -> Vec<(Inode, OsString)> {
         entries.push((Inode::from(&facts), name));
     }
     entries
+}
+
+fn held_keys() -> MutexGuard<'static, FxHashSet<[u8; 16]>> {
+    HELD_KEYS.get().lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn key_files() -> MutexGuard<'static, FxHashMap<PathBuf, Location>> {

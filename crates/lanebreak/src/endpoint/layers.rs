@@ -19,7 +19,7 @@
 //! | Let a binding's runtime end amid one-way messages | [`Endpoint::outwait_receipts`] |
 //! | Time a step until a binding's application has its results | [`Stopwatch`] |
 //! | Bound the requests that it keeps | [`Builder::memory_limit`] |
-//! | Keep the key file from peers | [`is_key_file`] and [`leads_to_key_file`] |
+//! | Keep the key file from peers | [`is_key_file`], [`holds_keys`], [`leads_to_key_file`] and [`note_key_file_of_environment`] |
 //! | Read a key file's text as an endpoint does | [`read_afresh`] |
 //! | Reuse large buffers | [`BufferPool`] |
 
@@ -32,7 +32,7 @@ pub use lanebreak_proto::{CallerId, HedgePolicy, RoleId, Tally as BulkCounters};
 
 #[cfg(feature = "tokio")]
 pub use crate::base::io_driver::this_thread_has_no_io_driver;
-pub use crate::base::key_paths::{is_key_file, leads_to_key_file};
+pub use crate::base::key_paths::{holds_keys, is_key_file, leads_to_key_file, note_key_file_of_environment};
 pub use crate::base::metadata::MAX_URGENT_BYTES;
 pub use crate::base::paths::lasting_path;
 pub use crate::base::paths::read_afresh;

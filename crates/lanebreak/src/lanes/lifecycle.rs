@@ -113,6 +113,7 @@ impl Lanes {
     }
 
     pub fn set_keys(self: &Arc<Self>, keys: &Keys) {
+        crate::base::key_paths::note_keys(keys);
         let keys = self.keyring.replace(keys.clone());
         self.partitions().for_each(|each| each.submit(Command::SetKeys(Box::new(keys.clone()))));
     }

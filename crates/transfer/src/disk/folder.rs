@@ -1,13 +1,13 @@
 //! A store on disk. No name can reach outside it, by `..` or by a symbolic link, and none reaches a key file of this process.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use cap_std::fs::{OpenOptions, OpenOptionsExt};
-use lanebreak::layers::{is_key_file, leads_to_key_file};
+use lanebreak::layers::{holds_keys, is_key_file, leads_to_key_file, note_key_file_of_environment};
 use rustix::fs::OFlags;
 
 use crate::common::descriptors::if_any;
@@ -29,16 +29,17 @@ use crate::disk::store::{again_if_gone, if_found};
 
 /// The files under one folder. Names are relative paths, and a push makes the folders that it needs.
 ///
-/// A key file that this process has read is neither served nor replaced, by any name.
+/// A key file that this process has read is neither served nor replaced, by any name. Nor is a copy of one.
 #[derive(Clone, Debug)]
 pub struct Folder {
     pub(crate) root: Arc<Root>,
-    writable: bool,
+    pub(crate) writable: bool,
 }
 
 impl Folder {
     /// Opens a folder that exists. It refuses transfers while `path` no longer leads to that folder.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        note_key_file_of_environment();
         Ok(Self { root: Arc::new(Root::open(path.as_ref())?), writable: true })
     }
 
@@ -117,17 +118,26 @@ impl Store for Folder {
 fn is_a_key_files(place: &Place) -> io::Result<bool> {
     let folder = again_if_gone(place.folder())?;
     let target = if_any(place.follow(&folder, OFlags::PATH | OFlags::CLOEXEC).and_then(|it| it.metadata()))?;
-    Ok(target.is_some_and(|target| is_key_file(&target))
+    let open = || place.follow(&folder, OFlags::NONBLOCK | OFlags::CLOEXEC);
+    Ok(target.map_or(Ok(false), |target| has_keys(&target, open))?
         || leads_to_key_file(&again_if_gone(folder.into_std_file().metadata())?, &place.name))
 }
 
 /// Every file passes through here before its bytes, or their hashes, can reach a peer that has asked for them.
 pub(crate) fn unless_a_key_file(file: File) -> io::Result<File> {
-    if is_key_file(&again_if_gone(file.metadata())?) { Err(key_file_refused()) } else { Ok(file) }
+    let facts = again_if_gone(file.metadata())?;
+    let has_keys = is_key_file(&facts) || again_if_gone(holds_keys(&facts, || Ok(&file)))?;
+    if has_keys { Err(key_file_refused()) } else { Ok(file) }
+}
+
+/// For a file that is not about to be read. One that cannot be read gives nothing away.
+pub(crate) fn has_keys(facts: &Metadata, open: impl FnOnce() -> io::Result<File>) -> io::Result<bool> {
+    Ok(is_key_file(facts) || if_any(holds_keys(facts, open))? == Some(true))
 }
 
 fn key_file_refused() -> io::Error {
-    let reason = "that name leads to the server's key file, which is never served or replaced";
+    let reason =
+        "that name leads to the server's key file or to a copy of it, which is never served or replaced";
     io::Error::new(io::ErrorKind::PermissionDenied, reason)
 }
 

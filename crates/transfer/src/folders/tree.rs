@@ -9,7 +9,6 @@ use std::sync::{Arc, Once};
 use std::time::{Duration, Instant, SystemTime};
 
 use cap_std::fs::{Dir, DirEntry};
-use lanebreak::layers::is_key_file;
 
 use super::exclusions::Exclusions;
 use super::hub::{SNAPSHOTS, open_shared_blob};
@@ -19,7 +18,7 @@ use super::pins::OpenFiles;
 use crate::common::descriptors::{is_shortage, patiently};
 use crate::disk::drafts::{DRAFT_PREFIX, hidden_name, is_a_drafts_name};
 use crate::disk::file_times::unwritten_for;
-use crate::disk::folder::unless_a_key_file;
+use crate::disk::folder::{has_keys, unless_a_key_file};
 use crate::disk::ground::Ground;
 use crate::disk::lease::Keeper;
 use crate::disk::locality::{Mount, has_only_local_locks, is_mounted, mount_of, open_to_look, open_to_read};
@@ -134,13 +133,16 @@ impl Tree {
         let (mut found, mut in_a_commit, mut folders) = (Vec::new(), Vec::new(), vec![String::new()]);
         let (mut unchanged_for, mut mounts) = (AT_REST_AFTER, BTreeMap::new());
         while let Some(folder) = folders.pop() {
+            let shared = self.look(&folder).ok().filter(|it| !has_only_local_locks(it));
+            // NFS lists a folder from its cache until it learns of a change, and with `nocto` an opening does not ask.
+            let may_be_shared =
+                if_found(shared.map(|it| fresh_metadata(&it)).transpose())?.flatten().is_some();
             let items = match patiently(|| self.root.read_dir(self.way_to(&folder)?)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound && folder.is_empty() => {
                     return Err(error);
                 }
                 items => if_found(items).map_err(naming(&folder))?,
             };
-            let may_be_shared = self.look(&folder).is_ok_and(|it| !has_only_local_locks(it));
             for item in items.into_iter().flatten() {
                 let item = item?;
                 if self.is_excluded(&folder, &item) {
@@ -270,7 +272,7 @@ impl Tree {
         if !facts.is_file() && !facts.is_dir() {
             return Err(io::Error::other(format!("{path:?} is neither a file nor a folder; move it away")));
         }
-        if self.served.is_some() && is_key_file(&facts) {
+        if self.served.is_some() && has_keys(&facts, || self.open_as(&path, open_to_read))? {
             static WARNING: Once = Once::new();
             WARNING
                 .call_once(|| tracing::warn!(?path, "leaving the key file out of a folder that is pulled"));

@@ -109,3 +109,37 @@ fn a_pushed_folder_takes_no_block_from_the_key_file_beside_it() {
     assert_eq!(scene.push_folder("secrets/second", "notes", "pub").unwrap(), 3);
     assert_eq!(scene.push_folder("secrets/third", "key", &key_text()[..3]).unwrap(), 0);
 }
+
+#[test]
+fn a_copy_of_the_key_file_is_guarded_too_and_a_file_of_other_keys_is_not() {
+    let (scene, other) = (Scene::new(), Key::generate().to_hex());
+    let copies = [
+        ("cluster.key.new", format!("\u{feff}# roles\r\n\r\nrouter {other}\r\nwriter {}\r\n", key_text())),
+        ("half written", format!("{}\nrouter {}", key_text(), &other[..9])),
+    ];
+    copies.iter().for_each(|(name, text)| fs::write(scene.at(name), text).unwrap());
+    fs::write(scene.at("other.key"), &other).unwrap();
+    let pulled = scene.here.path().join("copy");
+    scene.client.pull_folder(scene.server.address(), "", &pulled).wait().unwrap();
+    for (name, _) in copies {
+        scene.assert_guards(name);
+        assert!(!pulled.join(name).exists(), "{name}");
+    }
+    assert_eq!(fs::read_to_string(pulled.join("other.key")).unwrap(), other);
+    assert_eq!(scene.client.pull(scene.server.address(), "other.key").wait().unwrap(), other);
+}
+
+/// So it is at the last stage of a move to certificates, while other hosts still accept those keys.
+#[test]
+#[allow(unsafe_code)]
+fn the_key_file_that_the_environment_names_is_guarded_though_no_endpoint_uses_it() {
+    lanebreak_test_support::in_own_process(|| {
+        let (served, here) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let (names, key) = (["cluster.key", "cluster.key.bak"], Key::generate().to_hex());
+        names.iter().for_each(|name| fs::write(served.path().join(name), &key).unwrap());
+        // SAFETY: no other thread of this process reads the environment yet.
+        unsafe { std::env::set_var(lanebreak::KEY_FILE_VARIABLE, served.path().join(names[0])) };
+        let scene = Scene { server: serve(folder(&served)), client: bind(builder()), served, here };
+        names.into_iter().for_each(|name| scene.assert_guards(name));
+    });
+}

@@ -177,3 +177,18 @@ fn a_pull_tries_again_if_its_file_cannot_be_opened_as_invalid() {
         assert_eq!(bind(builder()).pull(server.address(), "a").wait().unwrap(), "old");
     });
 }
+
+#[test]
+fn a_folder_that_this_host_has_seen_empty_is_pushed_with_what_another_host_has_saved_since() {
+    in_own_network(|| {
+        let (disk, there) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let Some(host) = RemoteFile::mount_keeping_listings(File::open(&disk).unwrap()) else { return };
+        // The first listing makes the kernel ask for the folder's times once more.
+        (0..2).for_each(|_| assert_eq!(fs::read_dir(host.path()).unwrap().count(), 0));
+        std::thread::sleep(Duration::from_millis(1_100));
+        fs::write(disk.path().join("rank0"), "saved").unwrap();
+        let server = serve(folder(&there));
+        bind(builder()).push_folder(server.address(), "copy", host.path()).wait().unwrap();
+        assert_eq!(fs::read(there.path().join("copy/rank0")).unwrap(), b"saved");
+    });
+}
