@@ -238,6 +238,21 @@ fn a_commit_syncs_the_file_and_every_folder_on_its_path_whichever_push_made_them
 }
 
 #[test]
+fn a_pull_syncs_the_folders_on_its_path_and_those_above_the_target_of_a_link() {
+    let root = TempDir::new().unwrap();
+    ["releases/new/a", "links"].iter().for_each(|path| fs::create_dir_all(root.path().join(path)).unwrap());
+    std::os::unix::fs::symlink("../releases/new", root.path().join("links/current")).unwrap();
+    let place = Place::local(&root.path().join("links/current/a/file")).unwrap();
+    SYNCED_INODES.take();
+    Box::new(FileDraft::open(place, 0, SourceMode::OF_MEMORY).unwrap()).commit().unwrap();
+    let synced = SYNCED_INODES.take();
+    for path in ["releases/new/a/file", "releases/new/a", "releases/new", "releases", "links", "."] {
+        let inode = fs::metadata(root.path().join(path)).unwrap().ino();
+        assert!(synced.contains(&inode), "{path} was not synced");
+    }
+}
+
+#[test]
 fn nothing_is_resumed_from_a_draft_whose_sync_has_failed() {
     for fails_in_its_commit in [true, false] {
         let root = TempDir::new().unwrap();
@@ -792,5 +807,5 @@ fn a_draft_in_shared_memory_names_its_mount_as_earlier_releases_do() {
     let id = draft_in(root.path()).file_name().unwrap().to_str().unwrap().to_owned();
     let [_, _, mount, random] = Vec::from_iter(id.split('.'))[..] else { panic!("{id}") };
     assert_eq!((mount, random.len()), (&*format!("{:x}", root.path().metadata().unwrap().dev()), 16));
-    assert!(crate::disk::draft_id::renames_wholly(&id));
+    assert!(crate::disk::draft_id::was_made_locally(&id));
 }

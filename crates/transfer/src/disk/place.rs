@@ -1,18 +1,24 @@
 //! Where a file is to be put. A place is a path, and not a folder: it is looked up afresh each time, since folders
 //! are renamed and links are switched while a transfer runs.
 
+use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use cap_std::fs::Dir;
 use lanebreak::fork::PerProcess;
 use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags};
+use rustix::io::Errno;
 
 use crate::common::descriptors::{if_any, is_shortage, succeeds};
+use crate::disk::file_times::unwritten_for;
 use crate::disk::ground::{Ground, UNMOUNTED};
+use crate::disk::locality::mount_of;
 use crate::disk::name_cache::{open_afresh, refresh_name, refresh_path};
 use crate::disk::on_disk::sync;
 use crate::disk::room::remove_idle_drafts;
@@ -22,6 +28,8 @@ use crate::disk::store::if_found;
 use crate::lock;
 
 const ONLY_TO_LOOK: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
+/// By default Linux writes a changed folder back within about 30 seconds.
+const ON_DISK_AFTER: Duration = Duration::from_secs(600);
 
 static LAST_WORKING_DIRECTORY: PerProcess<Mutex<Weak<Dir>>> = PerProcess::new();
 
@@ -117,17 +125,29 @@ impl Place {
         })
     }
 
-    /// All of them, since whichever push made a folder may not have got as far as its own commit.
-    /// If one may not be opened, the whole file system of the file `below` it is synced.
+    /// Syncs each folder that its path names, and those above any of them, as a link's target has. Whoever made or renamed one
+    /// may not have synced it. If one may not be opened, the whole file system of the file `below` it is synced.
     pub fn sync_folders_above(&self, below: &File) -> io::Result<()> {
-        let Base::Served(root) = &self.base else { return Ok(()) };
-        let mut above = PathBuf::from(".");
-        for folder in self.path.iter().filter(|folder| *folder != ".") {
-            match root.folder()?.open(&above) {
-                Err(error) if error.raw_os_error() == Some(libc::EACCES) => rustix::fs::syncfs(below)?,
-                opened => sync(&opened?.into_std())?,
+        let identity = |folder: &File| folder.metadata().map(|facts| (facts.dev(), facts.ino()));
+        let look_at = |path: &Path| self.folder_at(&Path::new(".").join(path)).map(Dir::into_std_file);
+        let top = self.is_served().then(|| identity(&look_at("".as_ref())?)).transpose()?;
+        let (own, mut seen) = (identity(&look_at(&self.path)?)?, HashSet::new());
+        for path in self.path.ancestors() {
+            let mut folder = look_at(path)?;
+            // Another mount of this end's may be read-only, or hang.
+            while (self.is_served() || mount_of(&folder) == mount_of(below))
+                && seen.insert(identity(&folder)?)
+            {
+                if identity(&folder)? != own {
+                    sync_folder(&folder, below)?;
+                }
+                let above =
+                    || rustix::fs::openat(&folder, "..", ONLY_TO_LOOK, Mode::empty()).map_err(Into::into);
+                match if_any(above())? {
+                    Some(above) if top != Some(identity(&folder)?) => folder = above.into(),
+                    _ => break,
+                }
             }
-            above.push(folder);
         }
         Ok(())
     }
@@ -215,6 +235,15 @@ impl Place {
             Err(error) if is_shortage(&error) => Err(error),
             Err(error) => Ok(error.kind() == io::ErrorKind::NotFound),
         }
+    }
+}
+
+fn sync_folder(folder: &File, below: &File) -> io::Result<()> {
+    match rustix::fs::openat(folder, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()) {
+        // That takes long, and would be due at every pull below a folder such as a private `/home`.
+        Err(Errno::ACCESS) if unwritten_for(&folder.metadata()?) > ON_DISK_AFTER => Ok(()),
+        Err(Errno::ACCESS) => Ok(rustix::fs::syncfs(below)?),
+        opened => sync(&opened?.into()),
     }
 }
 
