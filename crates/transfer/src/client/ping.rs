@@ -15,6 +15,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
+use lanebreak::layers::RoleId;
 use lanebreak::{Call, CallError, Doubt, Endpoint, Failure, Refusal};
 
 use crate::common::error::TransferError;
@@ -31,8 +32,8 @@ const LONGEST_GAP: Duration = PING_AFTER.saturating_mul(2);
 /// With less than this counted, we were paused for most of a ping's time, and its answer may have waited for us.
 const LEAST_WATCHED: Duration = PING_TIMEOUT.checked_div(2).unwrap();
 
-/// Those of one endpoint, by peer.
-type Contacts = Mutex<HashMap<SocketAddr, Weak<Mutex<State>>>>;
+/// Those of one endpoint, by peer and role. A peer that fails one transfer's demand may meet another's.
+type Contacts = Mutex<HashMap<(SocketAddr, Option<RoleId>), Weak<Mutex<State>>>>;
 
 /// One transfer's watch on its peer.
 #[derive(Clone)]
@@ -63,9 +64,10 @@ impl Watch {
         let (contacts, began) = (endpoint.extension::<Contacts>(), Instant::now());
         let mut contacts = lock(&contacts);
         contacts.retain(|_, state| state.strong_count() > 0);
+        let key = (peer, endpoint.kept_role());
         let state =
-            contacts.get(&peer).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(State::new(began).into()));
-        contacts.insert(peer, Arc::downgrade(&state));
+            contacts.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(State::new(began).into()));
+        contacts.insert(key, Arc::downgrade(&state));
         Self { peer, state, began, was_heard: Arc::default() }
     }
 

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use lanebreak::layers::RoleId;
 use lanebreak::{CallError, Choice, Doubt, Endpoint, Failure, Peer, Refusal, ToPeer, block_for};
 
 use crate::client::handle::Controls;
@@ -28,6 +29,8 @@ struct Known {
     /// Once a member has answered, this chooses no other.
     choice: Option<Choice>,
     last: Option<Location>,
+    /// The endpoint in the role, or with the demand, of the first run that had any.
+    caller: Option<Endpoint>,
 }
 
 #[derive(Clone)]
@@ -41,16 +44,22 @@ impl<P: ToPeer> From<P> for Route {
     fn from(peer: P) -> Self {
         let peer = peer.to_peer();
         let choice = if let Peer::Service(choice) = peer { Some(choice.clone()) } else { None };
-        Self(Arc::new(Known { name: peer.to_string(), choice, last: None }.into()))
+        Self(Arc::new(Known { name: peer.to_string(), choice, last: None, caller: None }.into()))
     }
 }
 
 impl Route {
-    /// `endpoint`, in the role in which it calls the peer that was found at this address.
+    /// `endpoint`, in the role in which it calls the peer that was found at this address. Later runs and withdrawals keep that,
+    /// though the guard or the membership that gave it has gone.
     pub fn caller(&self, endpoint: &Endpoint, peer: SocketAddr) -> Endpoint {
-        let known = lock(&self.0);
-        let by_service = known.choice.as_ref().map(|choice| endpoint.in_role_at(choice, peer));
-        by_service.unwrap_or_else(|| endpoint.in_role_at(&known.name, peer))
+        let mut known = lock(&self.0);
+        let caller = known.caller.clone().unwrap_or_else(|| match &known.choice {
+            Some(choice) => endpoint.in_role_at(choice, peer),
+            None => endpoint.in_role_at(&known.name, peer),
+        });
+        known.caller =
+            caller.kept_role().is_some_and(|role| role != RoleId::FIRST_KEY).then(|| caller.clone());
+        caller
     }
 
     pub fn is_an_address(&self) -> bool {
@@ -89,7 +98,8 @@ impl Route {
         let peer = preferred
             .unwrap_or_else(|| choose(addresses.clone(), controls.addresses_passed.load(SeqCst), endpoint));
         let location = Location { peer, addresses: addresses.into() };
-        *lock(&self.0) = Known { last: Some(location.clone()), ..known };
+        let mut shared = lock(&self.0);
+        *shared = Known { last: Some(location.clone()), caller: shared.caller.take(), ..known };
         Ok(location)
     }
 }
@@ -151,11 +161,11 @@ pub(crate) fn check_required_name(
 
 /// A server's name may be gone for as long as the server is.
 fn may_be_restarting(failure: &Failure) -> bool {
-    use Refusal::{Draining, Overloaded, Unresolved};
+    use Refusal::{Draining, Overloaded, TlsUnfinished, Unresolved};
     is_silence(failure)
         || matches!(
             failure,
-            Failure::NotExecuted(Draining | Overloaded { .. } | Unresolved(_))
+            Failure::NotExecuted(Draining | Overloaded { .. } | TlsUnfinished | Unresolved(_))
                 | Failure::Unknown(Doubt::SessionLost)
         )
 }

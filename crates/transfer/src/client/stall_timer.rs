@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use lanebreak::{Call, Endpoint, Failure, Fault, MAX_TIMEOUT, Refusal};
+use lanebreak::{Call, CallError, Endpoint, Failure, Fault, MAX_TIMEOUT, Refusal};
 
 use crate::client::waiting::{Advice, STALLED_AFTER, Waiting};
 use crate::common::error::ServerError;
@@ -80,7 +80,14 @@ impl StallTimer {
             Failure::Executed(Fault::Handler(status)) => matches!(status.into(), ServerError::Busy),
             _ => false,
         };
-        self.on_setback(caller, is_refused, !matches!(failure, Failure::NotExecuted(_)))
+        let verdict = self.on_setback(caller, is_refused, !matches!(failure, Failure::NotExecuted(_)));
+        match failure {
+            // That error says which port to open.
+            Failure::NotExecuted(Refusal::TlsUnfinished) if verdict.is_err() => {
+                Err(TransferError::Call(CallError::new(Some(caller.peer), failure.clone())))
+            }
+            _ => verdict,
+        }
     }
 
     fn on_setback(

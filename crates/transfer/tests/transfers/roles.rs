@@ -44,3 +44,17 @@ fn a_draft_is_resumed_by_its_own_role_and_by_one_that_may_pull() {
         );
     }
 }
+
+#[test]
+fn a_transfer_that_is_resumed_keeps_its_role_though_the_guard_has_gone() {
+    let keys = lanebreak::Keys::named(["admin", "trainer"].map(|role| (role, key_of(role)))).unwrap();
+    let (client, address) = (bind(builder().keys(keys.clone())), address::own_address());
+    let guard = client.call_as("trainer", [address]).unwrap();
+    let mut push = client.push(address, "a", "weights");
+    assert!(matches!(push.wait(), Err(TransferError::Silent { .. })));
+    drop(guard);
+    let _server =
+        builder().keys(keys).allow("trainer", ["transfer.push"]).serve(store()).bind(address).unwrap();
+    push.resume();
+    push.wait().unwrap();
+}
