@@ -121,6 +121,7 @@ impl Arguments {
 
     fn push(&self, peer: &str, name: &str) -> anyhow::Result<Transfer<()>> {
         let source = Source::file(&self.from).with_context(|| format!("cannot read {}", self.from))?;
+        let source = source.keeping_its_place();
         let is_folder = name.is_empty() || name.ends_with('/');
         let name = [name, if is_folder { file_name(&self.from) } else { "" }].concat();
         self.start(peer, |endpoint, peer| match self.selection.as_is {
@@ -215,6 +216,11 @@ fn follow<T: Send + 'static>(
                 return match (result, transfer.changed_file()) {
                     (Err(error @ TransferError::Changed), Some(file)) => {
                         bail!("{file:?}: {error}, or leave it out with --exclude")
+                    }
+                    (Err(error @ TransferError::Superseded), _) => {
+                        bail!(
+                            "{error}; this push is dropped, and the same command now starts a new one, which replaces that"
+                        )
                     }
                     (result, _) => Ok((result?, progress)),
                 };

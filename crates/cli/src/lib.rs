@@ -35,7 +35,7 @@ pub enum Command {
     Keys(keys::List),
     /// Comment a key out of a key file. Endpoints that follow the file shut its holders out within a second
     Revoke(keys::Revoke),
-    /// Copy a file or a folder to or from a served folder. Run it again to resume
+    /// Copy a file or a folder to or from a served folder. Run it again to resume, unless another push has come since
     Cp(cp::Arguments),
     /// Print the ID of a folder's contents, so that `cp -r --version ID` takes nothing else
     Id(id::Arguments),

@@ -167,7 +167,8 @@ class MemoryStore:
     def __new__(cls, limit_bytes: int) -> Self:
         """A push that would take it over `limit_bytes` is refused."""
     def insert(self, name: str, buffer: Buffer) -> None:
-        """Adds or replaces an object, with no copy. A pull during a change to it gets one version or fails."""
+        """Adds or replaces an object, with no copy. It is hashed now, and a pull gets these bytes or fails.
+        So insert an array again after each update."""
     def get(self, name: str) -> memoryview | None:
         """An object, if all of it is here."""
     def remove(self, name: str) -> memoryview | None:

@@ -51,7 +51,7 @@ pub fn source_of(loans: &mut Loans, given: &Bound<'_, PyAny>) -> PyResult<Source
     })
 }
 
-fn fingerprint(py: Python<'_>, bytes: &[u8]) -> Arc<Fingerprint> {
+pub fn fingerprint(py: Python<'_>, bytes: &[u8]) -> Arc<Fingerprint> {
     py.detach(|| Fingerprint::of(bytes)).into()
 }
 

@@ -20,7 +20,7 @@ use crate::fork::ThisProcess;
 use crate::loan::Loans;
 use crate::operation::Operation;
 use crate::peer::Peer;
-use crate::push_source::{lend, source_of};
+use crate::push_source::{fingerprint, lend, source_of};
 use crate::{error, lock, message};
 
 /// The transfers of one endpoint.
@@ -246,10 +246,12 @@ impl MemoryStore {
         Self(ThisProcess::new(transfer::MemoryStore::new(limit_bytes)))
     }
 
-    /// Adds or replaces an object, with no copy. A pull during a change to it gets one version or fails.
+    /// Adds or replaces an object, with no copy. It is hashed now, and a pull gets these bytes or fails.
+    /// So insert an array again after each update.
     fn insert(&self, name: &str, buffer: Bound<'_, PyAny>) -> PyResult<()> {
         let (bytes, may_change) = lend(&mut Loans::default(), &buffer)?;
-        self.0.get()?.insert_memory(name, bytes, may_change);
+        let original = may_change.then(|| fingerprint(buffer.py(), &bytes));
+        self.0.get()?.insert_memory(name, bytes, original);
         Ok(())
     }
 

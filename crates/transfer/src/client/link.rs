@@ -442,7 +442,9 @@ impl<'a> Link<'a> {
                 | Failure::Executed(Fault::ResponseRefused | Fault::ResponseBlocked { .. }) => {
                     return Ok(Reply::Later(PAUSE));
                 }
-                Failure::NotExecuted(Refusal::Expired | Refusal::Unreachable | Refusal::TooLarge)
+                Failure::NotExecuted(
+                    Refusal::Expired | Refusal::Unreachable | Refusal::TlsUnfinished | Refusal::TooLarge,
+                )
                 | Failure::Executed(
                     Fault::Interrupted | Fault::ResponseTooLarge | Fault::BufferTooSmall { .. },
                 )
@@ -479,6 +481,7 @@ impl<'a> Link<'a> {
             ServerError::NotFound => {
                 TransferError::NotFound { peer: self.peer, name: self.name.into() }.into()
             }
+            ServerError::Changed => TransferError::Changed.into(),
             ServerError::Superseded => TransferError::Superseded.into(),
             ServerError::Unsynced(reason) => TransferError::Unsynced { reason }.into(),
             ServerError::Displaced(reason) => TransferError::Displaced { reason }.into(),

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use bytes::Bytes;
+use lanebreak::{CallError, Failure, Refusal};
 
 use crate::client::link::{Link, Pending};
 use crate::client::pass::{self, Direction};
@@ -23,6 +24,10 @@ const MAX_READINGS: usize = 8;
 
 pub(crate) struct Push {
     source: Source,
+    /// If it is not the default, the server [notes](crate::disk::push_note) the push by this ID of its file.
+    file: Ticket,
+    /// Whether its claim is that of an earlier run's push.
+    is_taken_up: bool,
     settles_at: Option<Instant>,
     /// With the ctime of the file that it may replace.
     claim: Option<(Claim, Ctime)>,
@@ -35,7 +40,9 @@ pub(crate) struct Push {
 impl Push {
     pub fn new(source: Source) -> Self {
         Self {
+            file: source.lasting_id().filter(|_| source.keeps_its_place).unwrap_or_default(),
             source,
+            is_taken_up: false,
             settles_at: None,
             claim: None,
             sealed: Vec::new(),
@@ -51,6 +58,13 @@ impl Push {
             let draft = match self.begin(link) {
                 Err(AttemptError::Failed(TransferError::Superseded)) if self.last_commit.is_some() => {
                     self.claim_identical_object(link).map_err(again_if_removed)?;
+                    self.begin(link)?
+                }
+                // An earlier run may have committed, and not learned of it.
+                Err(AttemptError::Failed(TransferError::Superseded)) if self.is_taken_up => {
+                    self.claim_identical_object(link)
+                        .map_err(again_if_removed)
+                        .map_err(superseded_if_forbidden)?;
                     self.begin(link)?
                 }
                 draft => draft?,
@@ -83,13 +97,25 @@ impl Push {
             let commit = link.header(Verb::Commit, draft.ticket, 0..0);
             self.last_commit.ask(link, draft.ticket, METHOD, &commit).map(drop)
         });
-        self.last_commit.withdraw_if_cancelled(link, result)
+        let result = self.last_commit.withdraw_if_cancelled(link, result);
+        if let (Ok(()) | Err(TransferError::Superseded), Some((claim, _))) = (&result, &self.claim)
+            && self.file != Ticket::default()
+        {
+            // A note that stays can only fail one further run.
+            let request = [link.header(Verb::Forget, self.file, 0..0), claim.encode()].concat();
+            let _ = link.endpoint.call(link.peer, METHOD, request).wait();
+        }
+        result
     }
 
     fn begin(&mut self, link: &mut Link<'_>) -> Result<Offer, AttemptError> {
         let (claim, ctime) = match &mut self.claim {
             Some(claim) => claim,
-            none => none.insert(new_claim(link)?),
+            none => {
+                let first = none.insert(new_claim(link, self.file)?);
+                self.is_taken_up = first.0.has_been_admitted;
+                first
+            }
         };
         let mode = link.at_disk(|_| self.source.mode())??.to_word();
         let header = link.header(Verb::Begin, Ticket(ctime.0), mode..self.source.length);
@@ -98,6 +124,15 @@ impl Push {
         *claim = Claim::parse(admitted).ok_or_else(|| link.garbled())?;
         let (draft, rest) = Offer::parse(draft).ok_or_else(|| link.garbled())?;
         *ctime = Ctime::parse(rest);
+        if self.file != Ticket::default() {
+            match link.ask(&[link.header(Verb::Note, self.file, 0..0), claim.encode()].concat()) {
+                // A server that cannot make the note still takes the push.
+                Err(AttemptError::Failed(error @ TransferError::Refused { .. })) => {
+                    tracing::warn!("if this push fails, a further run will be a new one: {error}");
+                }
+                noted => drop(noted?),
+            }
+        }
         Ok(draft)
     }
 
@@ -105,7 +140,8 @@ impl Push {
     /// nothing. The push is still made again: the peer may have died before the object was safe on its disk.
     fn claim_identical_object(&mut self, link: &mut Link<'_>) -> Result<(), AttemptError> {
         // Taken first, so that it cannot be a newer version than the one compared.
-        let (version, ctime) = new_claim(link).map(|(claim, ctime)| (claim.replaces, ctime))?;
+        let (version, ctime) =
+            new_claim(link, Ticket::default()).map(|(claim, ctime)| (claim.replaces, ctime))?;
         if version.is_some_and(|version| !self.sealed.contains(&version)) {
             let (object, length) = (link.find()?, self.source.length);
             if object.bytes != length {
@@ -147,8 +183,19 @@ fn again_if_removed(error: AttemptError) -> AttemptError {
     }
 }
 
-fn new_claim(link: &mut Link<'_>) -> Result<(Claim, Ctime), AttemptError> {
-    let answer = link.ask_by_name(&link.header(Verb::Claim, Ticket::default(), 0..0))?;
+/// A role that may not pull cannot compare the object.
+fn superseded_if_forbidden(error: AttemptError) -> AttemptError {
+    match error {
+        AttemptError::Failed(TransferError::Call(CallError {
+            failure: Failure::NotExecuted(Refusal::Forbidden),
+            ..
+        })) => TransferError::Superseded.into(),
+        error => error,
+    }
+}
+
+fn new_claim(link: &mut Link<'_>, file: Ticket) -> Result<(Claim, Ctime), AttemptError> {
+    let answer = link.ask_by_name(&link.header(Verb::Claim, file, 0..0))?;
     let claim = Claim::parse(&answer).ok_or_else(|| link.garbled())?;
     Ok((claim, Ctime::parse(&answer[Claim::BYTES..])))
 }

@@ -133,6 +133,9 @@ pub(crate) enum ServerError {
     Stale,
     #[error("superseded")]
     Superseded,
+    /// An object in memory is no longer what it was inserted as.
+    #[error("it has changed since it was inserted")]
+    Changed,
     #[error("busy")]
     Busy,
     /// The commit failed after the object had been replaced.
@@ -168,6 +171,7 @@ impl ServerError {
             Self::Superseded => 409,
             Self::Displaced(_) => 410,
             Self::Stale => 412,
+            Self::Changed => 417,
             Self::Busy => 429,
             Self::Other(_) => 500,
             Self::Unsynced(_) => 507,
@@ -183,9 +187,9 @@ impl From<ServerError> for Status {
 
 impl From<&Status> for ServerError {
     fn from(status: &Status) -> Self {
-        use ServerError::{Busy, Displaced, NotFound, Stale, Superseded, Unsynced};
+        use ServerError::{Busy, Changed, Displaced, NotFound, Stale, Superseded, Unsynced};
         let reason = || status.message.clone();
-        [NotFound, Superseded, Stale, Busy, Unsynced(reason()), Displaced(reason())]
+        [NotFound, Superseded, Stale, Changed, Busy, Unsynced(reason()), Displaced(reason())]
             .into_iter()
             .find(|known| known.code() == status.code)
             .unwrap_or_else(|| Self::Other(reason()))

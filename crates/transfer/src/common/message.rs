@@ -46,7 +46,8 @@ pub(crate) enum Verb {
     HashDraft,
     /// Makes the draft the object.
     Commit,
-    /// Starts a push. The response is its [`Claim`], and the object's [ctime](crate::disk::baseline::Ctime).
+    /// Starts a push. The response is its [`Claim`], and the object's [ctime](crate::disk::baseline::Ctime). If the ticket is the ID of
+    /// a file whose [noted](crate::disk::push_note) push has been superseded, the claim is that push's.
     Claim,
     /// The response is any [version that the draft will have](crate::Draft::seal).
     Seal,
@@ -54,10 +55,14 @@ pub(crate) enum Verb {
     Release,
     /// The response is the server's [`Home`](crate::disk::home::Home).
     Home,
+    /// Makes a [note](crate::disk::push_note) of the push whose [`Claim`] follows. The ticket is its file's ID.
+    Note,
+    /// The same, to remove that note.
+    Forget,
 }
 
 impl Verb {
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 13] = [
         Self::Find,
         Self::Read,
         Self::HashObject,
@@ -69,6 +74,8 @@ impl Verb {
         Self::Seal,
         Self::Release,
         Self::Home,
+        Self::Note,
+        Self::Forget,
     ];
 
     /// Whether `request` can only read objects.
@@ -117,7 +124,7 @@ impl<'a> Header<'a> {
         let length = if verb == Verb::Begin { 0 } else { range.end.checked_sub(range.start)? };
         let data_bytes = match verb {
             Verb::Write => length,
-            Verb::Begin => Claim::BYTES as u64,
+            Verb::Begin | Verb::Note | Verb::Forget => Claim::BYTES as u64,
             _ => 0,
         };
         let valid = name_bytes <= MAX_NAME_BYTES

@@ -60,8 +60,8 @@ pub(crate) fn writer_of(id: &str, own_id: &str) -> Option<Writer> {
     })
 }
 
-/// Whether the maker of `id` used a local file system, where a rename does all or nothing.
-pub(crate) fn renames_wholly(id: &str) -> bool {
+/// Whether the maker of `id` used a local file system, where a rename does all or nothing, and its lock shows.
+pub(crate) fn was_made_locally(id: &str) -> bool {
     parts(id).is_some_and(|[_, _, mount, random]| mount == DISK || random.starts_with(LOCAL))
 }
 

@@ -22,6 +22,7 @@ use crate::disk::commit::{is_unwanted, start_again};
 use crate::disk::drafts::{Drafts, is_full};
 use crate::disk::file_times::{is_coarse, wait_out_tick};
 use crate::disk::file_version::version_of;
+use crate::disk::heartbeat::Heartbeat;
 use crate::disk::locality::has_only_local_locks;
 use crate::disk::locked::Locked;
 use crate::disk::on_disk::{Stamp, not_as_written, sync};
@@ -62,6 +63,8 @@ pub(crate) struct FileDraft {
     has_failed: bool,
     /// Whether it has been given its time since the last write.
     is_stamped: bool,
+    /// Only where its lock does not reach other hosts.
+    heartbeat: Option<Heartbeat>,
     _allowance: Allowance,
 }
 
@@ -96,6 +99,7 @@ impl FileDraft {
             again_if_gone(file.set_len(held))?;
         }
         let opened_at = again_if_gone(file.metadata())?.modified()?;
+        let heartbeat = writes.is_some().then(|| Heartbeat::of(&place, &id)).transpose()?;
         Ok(Self {
             place,
             id,
@@ -111,6 +115,7 @@ impl FileDraft {
             mode,
             has_failed: false,
             is_stamped: false,
+            heartbeat,
             _allowance,
         })
     }
@@ -169,6 +174,7 @@ impl FileDraft {
         // On SMB a lock forbids reads through any other descriptor.
         let _ = self.file.unlock();
         let (id, file) = again_if_gone(self.pusher.open(|| drafts.duplicate(&self.id, mode, self.held)))?;
+        self.heartbeat = Some(Heartbeat::of(&self.place, &id)?);
         (self.file, self.writes, self.is_stamped) = (file, Some(WriteOnce::new(self.held)), false);
         drafts.remove(&std::mem::replace(&mut self.id, id)).map(drop)
     }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// A piece is checked in whole blocks, so a block is no longer than the usual shortest piece.
@@ -20,10 +21,25 @@ impl Fingerprint {
         Self { length: memory.len(), blocks: memory.chunks(BLOCK_BYTES).map(xxh3_128).collect() }
     }
 
-    /// Whether the memory has its old length, and its old bytes in every block that the piece touches.
-    pub(crate) fn matches(&self, memory: &[u8], piece: &Range<u64>) -> bool {
-        let touched = piece.start as usize / BLOCK_BYTES..(piece.end as usize).div_ceil(BLOCK_BYTES);
-        let now = memory.chunks(BLOCK_BYTES).skip(touched.start).map(xxh3_128);
-        memory.len() == self.length && self.blocks[touched].iter().zip(now).all(|(&old, now)| old == now)
+    /// The [hash](crate::common::message::hash) of a piece of the memory, unless its length has changed, or any block that the
+    /// piece touches. Each block is read once, since a change could be undone between a reading for the hash and one for the check.
+    pub(crate) fn hash_if_unchanged(&self, memory: &[u8], piece: &Range<u64>) -> Option<Bytes> {
+        (memory.len() == self.length).then_some(())?;
+        let (start, end) = (piece.start as usize, piece.end as usize);
+        let (mut hasher, mut copy) = (blake3::Hasher::new(), [0; BLOCK_BYTES]);
+        for number in start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES) {
+            let offset = number * BLOCK_BYTES;
+            let block = &mut copy[..BLOCK_BYTES.min(self.length - offset)];
+            block.copy_from_slice(&memory[offset..][..block.len()]);
+            // The compiler assumes that nobody writes to `memory`, and could otherwise read it twice.
+            let block = std::hint::black_box(block);
+            (xxh3_128(block) == self.blocks[number]).then_some(())?;
+            hasher.update(&block[start.saturating_sub(offset)..block.len().min(end - offset)]);
+        }
+        Some(Bytes::copy_from_slice(hasher.finalize().as_bytes()))
     }
 }
+
+#[cfg(test)]
+#[path = "fingerprint_tests.rs"]
+mod tests;

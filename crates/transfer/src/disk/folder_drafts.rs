@@ -13,6 +13,9 @@ use crate::disk::locality::{has_only_local_locks, open_on_this_mount};
 use crate::disk::locked::Locked;
 use crate::disk::place::Place;
 
+/// An empty file in a hidden folder that has been used through a network file system. Even the file server sees no lock of that use.
+pub const SHARED: &str = "shared";
+
 /// How the name of each draft of `place` begins.
 pub fn prefix(parent: &Dir, place: &Place) -> String {
     Drafts { folder: parent, place }.path("") + "-"
@@ -33,7 +36,8 @@ pub fn discard_if_idle(parent: &Dir, hidden: &str) -> bool {
     let folder = open_on_this_mount(parent, hidden, OFlags::DIRECTORY | OFlags::NOFOLLOW);
     // The lock is kept, so that no copy resumes from the draft while it goes.
     let lock = folder.ok().filter(|folder| has_only_local_locks(folder)).map(Locked::new);
-    matches!(lock, Some(Ok(_))) && discard(parent, hidden)
+    let is_shared = || parent.symlink_metadata(Path::new(hidden).join(SHARED)).is_ok();
+    matches!(lock, Some(Ok(_))) && !is_shared() && discard(parent, hidden)
 }
 
 /// What cannot be removed stays, and does no harm. Returns whether all has gone, whoever has removed it.
@@ -49,5 +53,6 @@ pub fn discard(parent: &Dir, hidden: impl AsRef<Path>) -> bool {
             (0..=MAX_ENTRIES).take_while(has_more).for_each(drop);
         }
     }
+    let _ = parent.remove_file(hidden.join(SHARED));
     parent.remove_dir(hidden).err().is_none_or(is_gone)
 }

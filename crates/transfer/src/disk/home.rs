@@ -14,6 +14,7 @@ use crate::disk::ground::Ground;
 use crate::disk::locality::live_file_system;
 use crate::disk::name_cache::refresh_name;
 use crate::disk::place::Place;
+use crate::disk::push_note::is_a_note;
 use crate::disk::root::Root;
 use crate::disk::turn::TURN;
 
@@ -51,7 +52,9 @@ impl Home {
             names.extend(folder_drafts::list(&folder, &place));
             names.extend(Drafts { folder: &folder, place: &place }.list(TURN)?);
             // A commit moves the draft into its turn, and adds names with a further part.
-            names.retain(|name| name != TURN && name != RECORD && name.split('.').count() <= 4);
+            names.retain(|name| {
+                name != TURN && name != RECORD && !is_a_note(name) && name.split('.').count() <= 4
+            });
             names.sort();
             let system = live_file_system(&folder).filter(|_| !names.is_empty());
             io::Result::Ok(system.map(|it| xxhash_rust::xxh3::xxh3_64((it + &names.concat()).as_bytes())))

@@ -9,12 +9,14 @@ use rustix::fs::OFlags;
 use rustix::process::{Resource, getrlimit};
 
 use crate::disk::baseline::RECORD;
-use crate::disk::draft_id::writer_of;
+use crate::disk::draft_id::{was_made_locally, writer_of};
 use crate::disk::drafts::{ABANDONED_AFTER, DRAFT_PREFIX, is_a_drafts_name};
 use crate::disk::folder::Folder;
 use crate::disk::folder_drafts::discard_if_idle;
 use crate::disk::locality::{has_only_local_locks, open_on_this_mount};
 use crate::disk::locked::Locked;
+use crate::disk::page_cache::fresh_metadata;
+use crate::disk::push_note::is_a_note;
 use crate::disk::scaffold::MARK;
 use crate::disk::store::if_found;
 
@@ -36,7 +38,7 @@ impl Folder {
     /// It `report`s the path of each hidden folder of drafts, from this folder, and whether that has gone.
     ///
     /// On a network file system no lock shows that a draft is idle. There a folder's draft stays, and a file's
-    /// goes after a minute without a write.
+    /// goes a minute after its transfer last showed a sign of life.
     pub fn clean(&self, mut report: impl FnMut(PathBuf, bool)) -> io::Result<()> {
         let top = self.root.folder()?;
         // The search passes over what it cannot list, which must not be the folder itself.
@@ -94,8 +96,11 @@ fn remove_idle_files(folder: &Dir, hidden: &Path) -> bool {
     let remove = |id: &String| -> io::Result<bool> {
         let (own, draft) = (hidden.join(id), hidden.join(id).join(id));
         let file = Locked::shared(open_on_this_mount(folder, &draft, OFlags::NOFOLLOW)?)?;
-        let is_abandoned = file.metadata()?.modified()?.elapsed().is_ok_and(|age| age > ABANDONED_AFTER);
-        let is_idle = has_only_local_locks(&*file) || is_abandoned;
+        let beaten_at = fresh_metadata(&open_on_this_mount(folder, &own, OFlags::DIRECTORY)?)?.modified()?;
+        let used_at = beaten_at.max(fresh_metadata(&file)?.modified()?);
+        let is_abandoned = used_at.elapsed().is_ok_and(|age| age > ABANDONED_AFTER);
+        // On a file server's own disk, the draft may be that of a client.
+        let is_idle = has_only_local_locks(&*file) && was_made_locally(id) || is_abandoned;
         drop(file);
         if is_idle {
             folder.remove_file(draft)?;
@@ -109,8 +114,11 @@ fn remove_idle_files(folder: &Dir, hidden: &Path) -> bool {
     };
     let has_removed =
         names().filter(|id| writer_of(id, id).is_some() && remove(id).unwrap_or(false)).count() > 0;
-    let has_only_a_checksum = names().eq([RECORD]) && folder.remove_file(hidden.join(RECORD)).is_ok();
-    if has_removed || has_only_a_checksum {
+    let is_a_record = |name: &String| name == RECORD || is_a_note(name);
+    let has_only_records = names().all(|name| is_a_record(&name))
+        && names().filter(|name| is_a_record(name) && folder.remove_file(hidden.join(name)).is_ok()).count()
+            > 0;
+    if has_removed || has_only_records {
         let _ = folder.remove_dir(hidden);
     }
     has_removed

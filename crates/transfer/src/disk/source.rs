@@ -34,6 +34,7 @@ pub struct Source {
     contents: Contents,
     pub(crate) length: u64,
     pub(crate) version: Ticket,
+    pub(crate) keeps_its_place: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -66,6 +67,14 @@ impl Source {
         Self::of(File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path)?)
     }
 
+    /// For a command that is run again after a failure. If a push of this very file to the same name in a folder has not been
+    /// seen to end, the new push keeps that one's place in the order of pushes.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn keeping_its_place(self) -> Self {
+        Self { keeps_its_place: true, ..self }
+    }
+
     /// For bindings, whose `bytes` may be memory that another language writes to. If it `may_change`, it is compared once
     /// more after it has been sent, so that a transfer delivers one version or fails.
     #[doc(hidden)]
@@ -73,7 +82,7 @@ impl Source {
         Self::in_memory(bytes, may_change, None)
     }
 
-    /// Like [`memory`](Self::memory) that may change, but the one version that a push may deliver is the `original`.
+    /// Like [`memory`](Self::memory) that may change, but the one version that a transfer may deliver is the `original`.
     #[doc(hidden)]
     pub fn memory_as_it_was(bytes: Bytes, original: Arc<Fingerprint>) -> Self {
         Self::in_memory(bytes, true, Some(original))
@@ -81,7 +90,12 @@ impl Source {
 
     fn in_memory(bytes: Bytes, may_change: bool, original: Option<Arc<Fingerprint>>) -> Self {
         let length = bytes.len() as u64;
-        Self { length, version: Ticket::random(), contents: Contents::Memory { bytes, may_change, original } }
+        Self {
+            length,
+            version: Ticket::random(),
+            keeps_its_place: false,
+            contents: Contents::Memory { bytes, may_change, original },
+        }
     }
 
     pub(crate) fn of(file: File) -> io::Result<Self> {
@@ -107,6 +121,7 @@ impl Source {
         Ok(Self {
             length: metadata.len(),
             version: version(&metadata),
+            keeps_its_place: false,
             contents: Contents::File(Arc::new(OpenFile {
                 file,
                 lease,
@@ -120,6 +135,15 @@ impl Source {
 
     pub(crate) fn is_file(&self) -> bool {
         !matches!(self.contents, Contents::Memory { .. })
+    }
+
+    /// The same in every process that opens this file, until that is written to.
+    pub(crate) fn lasting_id(&self) -> Option<Ticket> {
+        let Contents::File(open) = &self.contents else { return None };
+        let facts = &open.metadata;
+        let words =
+            [facts.ino(), facts.len(), facts.mtime().cast_unsigned(), facts.mtime_nsec().cast_unsigned()];
+        Some(Ticket(xxhash_rust::xxh3::xxh3_64(&words.map(u64::to_le_bytes).concat())))
     }
 
     pub(crate) fn mode(&self) -> io::Result<SourceMode> {
@@ -146,10 +170,11 @@ impl Source {
     /// As for [`read`](Self::read). Where it can, it also makes later writes to the piece through a map fail the source.
     pub(crate) fn hash(&self, piece: &Range<u64>) -> io::Result<Bytes> {
         match &self.contents {
-            Contents::Memory { bytes, original, .. } => {
-                let hash = hash(&bytes[piece.start as usize..piece.end as usize]);
-                let is_unchanged = original.as_ref().is_none_or(|original| original.matches(bytes, piece));
-                if is_unchanged { Ok(hash) } else { Err(io::ErrorKind::StaleNetworkFileHandle.into()) }
+            Contents::Memory { bytes, original: None, .. } => {
+                Ok(hash(&bytes[piece.start as usize..piece.end as usize]))
+            }
+            Contents::Memory { bytes, original: Some(original), .. } => {
+                original.hash_if_unchanged(bytes, piece).ok_or(io::ErrorKind::StaleNetworkFileHandle.into())
             }
             Contents::File(open) => {
                 let hash = if open.is_guarded || piece.is_empty() {

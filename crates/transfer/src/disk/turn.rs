@@ -32,7 +32,7 @@ use crate::common::error::Displaced;
 use crate::common::fence::Version;
 use crate::disk::baseline::{Baseline, RECORD};
 use crate::disk::commit::{is_withdrawn, publish, start_again};
-use crate::disk::draft_id::renames_wholly;
+use crate::disk::draft_id::was_made_locally;
 use crate::disk::drafts::Drafts;
 use crate::disk::file_version::version_of;
 use crate::disk::lease::Lease;
@@ -320,7 +320,7 @@ impl Commit<'_> {
             name.ends_with(OLD)
                 || name.ends_with(PART)
                 || name.ends_with(EMPTIED)
-                || name.strip_suffix(INTENT).is_some_and(renames_wholly)
+                || name.strip_suffix(INTENT).is_some_and(was_made_locally)
         };
         let _ = self.remove_all(earlier.iter().filter(is_spent));
         self.remove(&old);
@@ -381,12 +381,12 @@ impl Commit<'_> {
 /// Whether any of these names is the intent of a rename that can remove its target and then fail. If not, an object that has
 /// gone was deleted, and stays so.
 pub(crate) fn may_remove_the_object(names: &[String]) -> bool {
-    names.iter().filter_map(|name| name.strip_suffix(INTENT)).any(|id| !renames_wholly(id))
+    names.iter().filter_map(|name| name.strip_suffix(INTENT)).any(|id| !was_made_locally(id))
 }
 
 /// Among these names, a file that such a rename was to replace, and that no commit has replaced since.
 pub(crate) fn old_file_at_risk(names: &[String]) -> Option<String> {
-    let ids = names.iter().filter_map(|name| name.strip_suffix(INTENT)).filter(|id| !renames_wholly(id));
+    let ids = names.iter().filter_map(|name| name.strip_suffix(INTENT)).filter(|id| !was_made_locally(id));
     ids.flat_map(|id| [OLD, TAKEN].map(|suffix| format!("{id}{suffix}"))).find(|old| names.contains(old))
 }
 

@@ -25,7 +25,8 @@ use crate::common::descriptors::{is_shortage, patiently};
 use crate::common::message::Ticket;
 use crate::disk::commit::start_again;
 use crate::disk::drafts::{Drafts, is_full};
-use crate::disk::folder_drafts::{discard, discard_if_idle, list, prefix};
+use crate::disk::folder_drafts::{SHARED, discard, discard_if_idle, list, prefix};
+use crate::disk::locality::has_only_local_locks;
 use crate::disk::locked::Locked;
 use crate::disk::on_disk::is_ours_alone;
 use crate::disk::parallel::{self, Stop};
@@ -146,6 +147,9 @@ impl Hidden {
 
     /// Fails as `NotFound` if the draft is being [discarded](discard_if_idle), or just has been.
     fn lock(&mut self, parent: &Dir) -> io::Result<()> {
+        if !has_only_local_locks(parent) {
+            parent.create(format!("{}/{SHARED}", self.name))?;
+        }
         self._in_use = match Locked::shared(parent.open(&self.name)?.into_std()) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 return Err(io::ErrorKind::NotFound.into());

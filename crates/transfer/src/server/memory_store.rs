@@ -13,6 +13,7 @@ use crate::common::fence::Version;
 use crate::common::pages::allocate;
 use crate::disk::commit::publish;
 use crate::disk::commit::start_again;
+use crate::disk::fingerprint::Fingerprint;
 use crate::disk::source::Source;
 use crate::disk::store::Draft;
 use crate::disk::store::Store;
@@ -51,10 +52,13 @@ impl Stored {
     fn new(
         Reservation { stored, resident, bookkeeping }: Reservation,
         object: Bytes,
-        may_change: bool,
+        original: Option<Arc<Fingerprint>>,
     ) -> Self {
         let bytes = Bytes::from_owner(Resident { object: object.clone(), _charge: resident });
-        let source = Source::memory(bytes, may_change);
+        let source = match original {
+            Some(original) => Source::memory_as_it_was(bytes, original),
+            None => bytes.into(),
+        };
         Self { object, source, _charges: [stored, bookkeeping] }
     }
 
@@ -80,13 +84,13 @@ impl MemoryStore {
 
     /// Adds or replaces an object, whatever the limit.
     pub fn insert(&self, name: &str, object: impl Into<Bytes>) {
-        self.insert_memory(name, object.into(), false);
+        self.insert_memory(name, object.into(), None);
     }
 
-    /// For bindings: like [`insert`](Self::insert), in the terms of [`Source::memory`].
+    /// For bindings: like [`insert`](Self::insert), for memory that may change. A pull delivers the `original`, or fails.
     #[doc(hidden)]
-    pub fn insert_memory(&self, name: &str, object: Bytes, may_change: bool) {
-        let new = Stored::new(self.reserve(name, object.len() as u64), object, may_change);
+    pub fn insert_memory(&self, name: &str, object: Bytes, original: Option<Arc<Fingerprint>>) {
+        let new = Stored::new(self.reserve(name, object.len() as u64), object, original);
         // It is dropped outside the lock, since freeing a large one takes a while.
         let _old = lock(&self.0.objects).insert(name.into(), new);
     }
@@ -233,7 +237,7 @@ impl<M: DerefMut<Target = [u8]> + AsRef<[u8]> + Send + 'static> Draft for Memory
     }
 
     fn commit(self: Box<Self>) -> io::Result<()> {
-        let new = Stored::new(self.reservation, Bytes::from_owner(self.memory), false);
+        let new = Stored::new(self.reservation, Bytes::from_owner(self.memory), None);
         // Whichever object is left over is dropped outside every lock.
         let (version, mut object) = (new.version(), Some(new));
         publish(|| self.store.swap(&self.name, &mut object, self.replaces).map(|()| version))

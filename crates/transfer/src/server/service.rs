@@ -33,11 +33,12 @@ use crate::disk::folder::checked;
 use crate::disk::ground::Ground;
 use crate::disk::home::Home;
 use crate::disk::lease::Keeper;
+use crate::disk::push_note::PushNotes;
 use crate::disk::pusher::Pusher;
 use crate::disk::rights::mode::SourceMode;
 use crate::disk::source::Source;
 use crate::disk::store::Draft;
-use crate::disk::store::Store;
+use crate::disk::store::{Store, again_if_gone};
 use crate::disk::workload::Workload;
 use crate::folders::Intake;
 use crate::lock;
@@ -152,16 +153,31 @@ impl Service {
                 Ok(Offer { ground: ground.transpose()?, mode: source.mode()?, ..source.offer() }.encode())
             }
             Verb::Read => Ok(self.object(&header)?.read(&header.range, &self.buffers)?),
-            Verb::HashObject => Ok(self.object(&header)?.hash(&header.range)?),
+            Verb::HashObject => match self.object(&header)? {
+                file if file.is_file() => Ok(file.hash(&header.range)?),
+                memory => memory.hash(&header.range).map_err(|_| ServerError::Changed),
+            },
             Verb::Home => {
                 let (root, may_pull) = (self.folder().map(|it| &it.root), request.access().allows(PULL));
                 Ok(encode(&Home::here(self.fence.epoch, root, &header, may_pull)?))
             }
             Verb::Claim => {
                 let (current, sighting) = self.sight(header.name)?;
-                Ok([self.fence.claim(current).encode().into(), encode(&Ctime::of(sighting))].concat().into())
+                let claim =
+                    self.superseded_claim(&header, current)?.unwrap_or_else(|| self.fence.claim(current));
+                Ok([claim.encode().into(), encode(&Ctime::of(sighting))].concat().into())
             }
             Verb::Begin => self.begin(&header, Claim::parse(data).ok_or_else(malformed)?, request),
+            Verb::Note | Verb::Forget => {
+                let claim = Claim::parse(data).ok_or_else(malformed)?;
+                match self.notes(&header)? {
+                    // A rival's commit may have just removed the hidden folder, and the draft with it.
+                    Some(notes) if header.verb == Verb::Note => again_if_gone(notes.note(&claim))?,
+                    Some(notes) => notes.forget(&claim)?,
+                    None => {}
+                }
+                Ok(Bytes::new())
+            }
             Verb::Write => on_draft(&*entry()?, &header, |draft| {
                 draft.write_at(header.range.start, data).map(|()| Bytes::new())
             }),
@@ -208,12 +224,35 @@ impl Service {
         Ok(source)
     }
 
-    fn begin(&self, header: &Header<'_>, claim: Claim, request: &Request) -> Result<Bytes, ServerError> {
-        let path =
-            self.folder().zip(checked(header.name).ok()).map(|(it, path)| it.root.resolve_folders_of(path));
+    /// `None` unless the pusher has given an ID for its file, and a writable folder keeps the object.
+    fn notes(&self, header: &Header<'_>) -> io::Result<Option<PushNotes>> {
+        let folder = self.folder().filter(|folder| folder.writable && header.ticket != Ticket::default());
+        folder.map_or(Ok(None), |folder| PushNotes::of(folder, header.name, header.ticket))
+    }
+
+    /// That of an earlier run's push of the same file, unless that push could still go on. In that case no push has come
+    /// after it, so a new claim has the same place in the order.
+    fn superseded_claim(
+        &self,
+        header: &Header<'_>,
+        current: Option<Version>,
+    ) -> Result<Option<Claim>, ServerError> {
+        let notes = self.notes(header)?;
+        let Some(claim) = notes.map_or(Ok(None), |notes| notes.unfinished())? else { return Ok(None) };
+        let entry = self.entry_of(header.name)?;
+        let _not_committing = entry.exclude_commits()?;
+        let latest = lock(&entry.upload).admission;
+        Ok(self.fence.admit(claim, latest.as_ref(), current).is_none().then_some(claim))
+    }
+
+    fn entry_of(&self, name: &str) -> io::Result<Arc<Entry>> {
+        let path = self.folder().zip(checked(name).ok()).map(|(it, path)| it.root.resolve_folders_of(path));
         let path = path.transpose()?;
-        let name = path.as_deref().and_then(Path::to_str).unwrap_or(header.name);
-        let (entry, length) = (self.uploads.get_or_add(name, Instant::now()), header.range.end);
+        Ok(self.uploads.get_or_add(path.as_deref().and_then(Path::to_str).unwrap_or(name), Instant::now()))
+    }
+
+    fn begin(&self, header: &Header<'_>, claim: Claim, request: &Request) -> Result<Bytes, ServerError> {
+        let (entry, length) = (self.entry_of(header.name)?, header.range.end);
         let _not_committing = entry.exclude_commits()?;
         let mut upload = lock(&entry.upload);
         // After a long wait for the lock the caller has asked again, and may have finished.

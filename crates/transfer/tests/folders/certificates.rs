@@ -105,3 +105,29 @@ fn a_puller_serves_no_member_that_its_source_has_not_let_pull() {
     assert!(!is_served(&outsider, pass), "a pass is only its owner's");
     assert!(is_served(&peer, pass));
 }
+
+#[test]
+fn a_transfer_waits_for_a_server_whose_tls_takes_longer_than_a_call() {
+    let (files, root) = (Authority::new("root").folder_for("worker"), TempDir::new().unwrap());
+    write(root.path().join("model/shard"), MIB);
+    let (client, address) = (host(certified(&files)), address::own_address());
+    // It answers by UDP, and accepts no connection.
+    let (listener, busy) = (std::net::TcpListener::bind(address).unwrap(), builder().bind(address).unwrap());
+    let mut file = client.endpoint.pull(address, "model/shard");
+    let mut folder = client.endpoint.pull_folder(address, "model", client.path("copy"));
+    // This begins after their first calls, and so ends after them.
+    std::thread::sleep(Duration::from_millis(500));
+    client.endpoint.ping(address, "").wait().unwrap_err();
+    busy.close();
+    drop(listener);
+    let _server = certified(&files).serve(Folder::open(&root).unwrap()).bind(address).unwrap();
+    fn finish_despite_silence<T: Send + 'static>(transfer: &mut Transfer<T>) {
+        while let Err(error) = transfer.wait() {
+            assert!(transfer.outage().is_some_and(|it| it < Duration::from_secs(20)), "{error}");
+            transfer.resume();
+        }
+    }
+    finish_despite_silence(&mut file);
+    finish_despite_silence(&mut folder);
+    assert!(client.has("copy", &contents(&root.path().join("model"))));
+}

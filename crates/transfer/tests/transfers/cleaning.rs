@@ -1,5 +1,9 @@
 //! What [`Folder::clean`] keeps, and what it reports.
 
+use std::fs::File;
+use std::time::SystemTime;
+
+use crate::remote_file::RemoteFile;
 use crate::*;
 
 /// Whether each draft that it has reported has gone.
@@ -32,4 +36,46 @@ fn a_pull_that_waits_for_its_server_keeps_its_draft_until_it_is_given_up() {
     }
     pull.wait().unwrap_err();
     eventually("the draft can be removed", || clean(&here) == [true]);
+}
+
+#[test]
+fn a_draft_that_another_host_has_open_is_kept_however_long_ago_it_was_written() {
+    lanebreak_test_support::in_own_network(|| {
+        let disk = TempDir::new().unwrap();
+        let mount = || RemoteFile::mount(File::open(&disk).unwrap());
+        let (Some(host), Some(other_host)) = (mount(), mount()) else { return };
+        let draft = written(&Folder::open(host.path()).unwrap(), "a", b"begun");
+        let (file, long_ago) =
+            (drafts_in(disk.path()).remove(0), SystemTime::now() - Duration::from_secs(600));
+        let paths = [&file, file.parent().unwrap()];
+        let age = || paths.iter().for_each(|path| File::open(path).unwrap().set_modified(long_ago).unwrap());
+        let is_cleaned = || {
+            Folder::open(other_host.path()).unwrap().clean(|_, _| ()).unwrap();
+            // The file server's own host sees no lock either.
+            clean(&disk);
+            !file.exists()
+        };
+        age();
+        eventually("it shows a sign of life", || paths[1].metadata().unwrap().modified().unwrap() > long_ago);
+        assert!(!is_cleaned());
+        drop(draft);
+        eventually("it is removed", || {
+            age();
+            is_cleaned()
+        });
+    });
+}
+
+#[test]
+fn a_file_server_keeps_the_draft_of_a_folder_that_its_client_pulls() {
+    lanebreak_test_support::in_own_network(|| {
+        let (disk, there) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let Some(host) = RemoteFile::mount(File::open(&disk).unwrap()) else { return };
+        std::fs::write(there.path().join("shard"), object(20 * MB, 1)).unwrap();
+        let server = bind(builder().link_gbps(0.01).serve(folder(&there)));
+        let pull = bind(builder()).pull_folder(server.address(), "", host.path().join("copy"));
+        eventually("it has begun", || pull.progress().done_bytes > 0);
+        assert_eq!(clean(&disk), [false]);
+        drop(pull);
+    });
 }

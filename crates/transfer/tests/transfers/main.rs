@@ -19,6 +19,7 @@ mod operators;
 mod patience;
 mod remote_file;
 mod replicas;
+mod reruns;
 mod restarts;
 mod rights;
 mod rivals;

@@ -150,6 +150,21 @@ fn a_push_that_was_frozen_over_a_restart_does_not_replace_a_later_one() {
 }
 
 #[test]
+fn a_push_that_is_run_again_does_not_replace_a_later_one_until_it_has_said_so() {
+    let site = Site::new();
+    let (_server, peer) = site.serve("127.0.0.1:0", "");
+    let (earlier, later) = (site.write_random("earlier", LENGTH), site.write_random("later", 1_000));
+    let first_run = site.start(&format!("cp earlier {peer}/file {SLOW}"));
+    wait_for_draft(&site, "served");
+    drop(first_run);
+    site.run(&format!("cp later {peer}/file"), 0);
+    assert_says(&site.run(&format!("cp earlier {peer}/file"), 1), "now starts a new one");
+    assert!(fs::read(site.path("served/file")).unwrap() == later);
+    site.run(&format!("cp earlier {peer}/file"), 0);
+    assert!(fs::read(site.path("served/file")).unwrap() == earlier);
+}
+
+#[test]
 fn a_pull_fails_within_two_seconds_of_its_server_freezing_and_resumes() {
     let site = Site::new();
     let ((server, peer), sent) = (site.serve("127.0.0.1:0", SLOW), site.write_random("served/file", LENGTH));
