@@ -79,7 +79,9 @@ def test_a_pull_delivers_one_version(store, array):
 
 
 @pytest.mark.parametrize("changed", [slice(0, 1), slice(LENGTH // 2, None), slice(-1, None)])
-def test_a_pull_of_an_array_that_has_changed_fails_until_that_is_inserted_again(client, store, array, changed):
+def test_a_pull_of_an_array_that_has_changed_fails_until_that_is_inserted_again(
+    client, store, array, changed
+):
     store.insert("weights", array)
     array[changed] = 2
     with lanebreak.Endpoint("127.0.0.1:0") as server:
