@@ -238,7 +238,10 @@ impl Draft for FileDraft {
         again_if_gone(sync(&self.file))
             .inspect_err(|_| self.discard())
             .map_err(|error| self.again_if_room_is_made(error))?;
-        if_found(patiently(|| self.place.sync_folders_above(&self.file)))?.ok_or_else(start_again)?;
+        // A push may have made those folders itself. A pull syncs them last, and so replaces its file no later for that.
+        if self.place.is_served() {
+            if_found(patiently(|| self.place.sync_folders_above(&self.file)))?.ok_or_else(start_again)?;
+        }
         let new = again_if_gone(self.file.metadata())?;
         if self.place.is_served() && (!self.is_stamped || is_coarse(new.mtime_nsec())) {
             wait_out_tick(&*self.file, new.mtime(), new.mtime_nsec());
@@ -281,7 +284,11 @@ impl Draft for FileDraft {
         {
             sync(&file)?;
         }
-        sync(&folder_to_sync)
+        sync(&folder_to_sync)?;
+        if !self.place.is_served() {
+            if_found(patiently(|| self.place.sync_folders_above(&folder_to_sync)))?;
+        }
+        Ok(())
     }
 }
 
