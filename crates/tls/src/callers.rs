@@ -49,7 +49,7 @@ struct Entry {
 
 impl Entry {
     fn bytes(&self) -> usize {
-        KEY_BYTES + self.caller.chain.iter().map(|it| it.len()).sum::<usize>().max(KEY_BYTES)
+        KEY_BYTES + self.caller.chain.iter().map(|it| it.der.len()).sum::<usize>().max(KEY_BYTES)
     }
 }
 
@@ -97,7 +97,7 @@ impl Callers {
         let has_ended = |it: &Entry| now >= it.ends_at + GRACE || date >= it.caller.expires_at + GRACE;
         let is_in_doubt = |it: &&Arc<Entry>| has_ended(it) || !trust.has_accepted(&it.caller);
         let mut gone = Vec::from_iter(read(&self.table).by_id.values().filter(is_in_doubt).cloned());
-        gone.retain(|it| has_ended(it) || !trust.accepts(&it.caller));
+        gone.retain(|it| has_ended(it) || trust.check_again(&it.caller).is_err());
         let may_wait = |it: &Arc<Entry>| {
             now < it.ends_at + DROP_TOGETHER && date < it.caller.expires_at && trust.has_accepted(&it.caller)
         };

@@ -2,17 +2,17 @@ use lanebreak_test_support::certificates::{self, Issued};
 
 use super::*;
 use crate::pem;
-use crate::revocations::Crl;
+use crate::revocations::Crls;
 use crate::trust::{Authority, End};
 
 fn trust_in(ca: &certificates::Authority, crl: &str) -> Trust {
-    let root = Authority::new(&pem::certificates(ca.root.as_bytes()).unwrap()[0]).unwrap();
-    Trust::new(&[root], Crl::all_in(crl.as_bytes()).unwrap())
+    let root = Authority::new(pem::certificates(ca.root.as_bytes()).unwrap().remove(0)).unwrap();
+    Trust::new(vec![root], Crls::new(crl.as_bytes()).unwrap())
 }
 
 fn add(callers: &Callers, trust: &Trust, issued: &Issued) -> Grant {
     let chain = pem::certificates(issued.certificate.as_bytes()).unwrap();
-    callers.add(Key::generate(), trust.verify(chain, End::Caller).unwrap(), |id| id % 2 == 0)
+    callers.add(Key::generate(), trust.verify(&chain, End::Caller).unwrap(), |id| id % 2 == 0)
 }
 
 #[test]

@@ -66,7 +66,7 @@ impl Demand {
             Self::Any => true,
             Self::SpiffeId(id) => *server.names[0] == **id,
             Self::Host(host) => DnsName::try_from(&**host).is_ok_and(|name| {
-                EndEntityCert::try_from(&server.chain[0])
+                EndEntityCert::try_from(&server.chain[0].der)
                     .is_ok_and(|it| it.verify_is_valid_for_subject_name(&ServerName::DnsName(name)).is_ok())
             }),
         }

@@ -88,7 +88,9 @@ impl Failure {
                 Alert::AccessDenied => {
                     "has neither one SPIFFE URI nor a DNS name as a subject alternative name"
                 }
-                Alert::BadCertificate => "is a CA's own, or has a form or an algorithm that it cannot use",
+                Alert::BadCertificate => {
+                    "is a CA's own, is more than its issuer may issue, or has a form or an algorithm that it cannot use"
+                }
                 _ => return Self::Foreign(error.to_string()),
             }),
             Some(rustls::Error::NoCertificatesPresented) => {

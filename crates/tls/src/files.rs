@@ -4,24 +4,27 @@
 //! be cut short, or be wrong. What must stay true:
 //!
 //! - A text counts only once two readings in a row agree on it. If it cannot be used, the last good one stays.
-//! - A new certificate or CA file waits while it would leave our own certificate less acceptable to us than it is.
+//! - A new certificate waits while it would be less acceptable to us than the one in use. So does the removal of our own CA, but nothing
+//!   else in the CA file.
 //! - No bad file holds up a good CRL.
 
 use std::io;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use rustls::sign::CertifiedKey;
 
-use crate::revocations::Crl;
-use crate::trust::{Authority, Distrust, End, Facts, PROVIDER, Trust};
+use crate::certificate::Certificate;
+use crate::revocations::Crls;
+use crate::trust::{Authority, Distrust, End, MAX_SKEW, PROVIDER, Trust};
 use crate::{pem, read, write};
 
 pub const READ_EVERY: Duration = Duration::from_millis(250);
 /// The time between the two readings that must agree.
 const SETTLE_FOR: Duration = Duration::from_millis(100);
+/// Time to take up a certificate that has waited, and for callers to agree new keys, before the old one ends.
+const RENEW_BEFORE_END: Duration = Duration::from_secs(3);
 /// Room for a CRL of a million certificates.
 const MAX_FILE_BYTES: u64 = 64 << 20;
 
@@ -57,8 +60,8 @@ pub struct FileError {
 pub struct Own {
     pub key: Arc<CertifiedKey>,
     pub names: Arc<[Box<str>]>,
-    /// When each certificate of its chain is valid. Its own is first.
-    validity: Vec<Range<SystemTime>>,
+    /// Ours comes first.
+    chain: Vec<Arc<Certificate>>,
 }
 
 pub struct InUse {
@@ -67,12 +70,15 @@ pub struct InUse {
     /// When our certificate ends, or one of its issuers'.
     pub expires_at: SystemTime,
     pub complaint: Option<String>,
-    authorities: Authorities,
-    crls: Crls,
+    /// What may be a mistake, and is only logged.
+    remark: Option<String>,
 }
 
-type Authorities = Arc<[Arc<Authority>]>;
-type Crls = Arc<[Arc<Crl>]>;
+impl InUse {
+    pub fn warnings(&self) -> impl Iterator<Item = &String> {
+        self.complaint.iter().chain(&self.remark)
+    }
+}
 
 pub struct Files {
     read: Read,
@@ -84,10 +90,10 @@ pub struct Files {
 
 struct Sources {
     own: Source<Arc<Own>>,
-    authorities: Source<Authorities>,
-    crls: Source<Crls>,
-    /// When the passing of time next changes whether a certificate of ours is valid.
-    review_at: Option<SystemTime>,
+    authorities: Source<Vec<Authority>>,
+    crls: Source<Arc<Crls>>,
+    /// The dates between which the latest choice holds, and the ends at which we had agreed keys by then.
+    chosen_for: (Option<SystemTime>, Option<SystemTime>, [bool; 2]),
 }
 
 /// One file, or two that only make sense together.
@@ -151,7 +157,7 @@ impl Files {
             own: Source::new(own(), parse_own),
             authorities: Source::new(vec![file("CA", &paths.ca)], parse_authorities),
             crls: Source::new(paths.crl.iter().map(|path| file("CRL", path)).collect(), parse_crls),
-            review_at: None,
+            chosen_for: Default::default(),
         };
         if sources.own.parsed.is_err() && sources.own.files.iter().all(|file| file.bytes.is_ok()) {
             // A renewal may have written only one of the two so far.
@@ -159,12 +165,8 @@ impl Files {
             sources.own = Source::new(own(), parse_own);
         }
         let (own, authorities) = (sources.own.parsed.clone()?, sources.authorities.parsed.clone()?);
-        let crls = sources.crls.parsed.clone()?;
-        let trust = Trust::new(&authorities, crls.to_vec()).into();
-        let in_use = sources.choose(
-            &InUse { own, trust, expires_at: SystemTime::now(), complaint: None, authorities, crls },
-            None,
-        );
+        let trust = Trust::new(authorities, sources.crls.parsed.clone()?).into();
+        let in_use = sources.choose(&own, &trust, [false; 2]);
         Ok(Self {
             read,
             sources: sources.into(),
@@ -181,16 +183,16 @@ impl Files {
         *read(&self.read_at)
     }
 
-    /// Reads them all, and takes up what has changed. An endpoint that has `only` been at one end needs no certificate for the other.
-    pub fn follow(&self, only: Option<End>) {
+    /// Reads them all, and takes up what has changed. An endpoint that has used only one end needs no certificate for the other.
+    pub fn follow(&self, ends_used: [bool; 2]) {
         let began_at = Instant::now();
-        self.take_up_changes(only);
+        self.take_up_changes(ends_used);
         *write(&self.read_at) = began_at;
     }
 
-    fn take_up_changes(&self, only: Option<End>) {
+    fn take_up_changes(&self, ends_used: [bool; 2]) {
         let mut sources = self.sources.lock().unwrap_or_else(PoisonError::into_inner);
-        let Sources { own, authorities, crls, review_at } = &mut *sources;
+        let Sources { own, authorities, crls, .. } = &mut *sources;
         let changes = [own.change(self.read), authorities.change(self.read), crls.change(self.read)];
         if changes.iter().any(Option::is_some) {
             std::thread::sleep(SETTLE_FOR);
@@ -199,44 +201,51 @@ impl Files {
         let has_changed = own.settle(of_own, self.read)
             | authorities.settle(of_authorities, self.read)
             | crls.settle(of_crls, self.read);
-        if !has_changed && review_at.is_none_or(|at| SystemTime::now() < at) {
+        if !has_changed && !sources.is_outdated(ends_used) {
             return;
         }
         let old = self.in_use();
-        let new = sources.choose(&old, only);
-        match &new.complaint {
-            Some(complaint) if new.complaint != old.complaint => tracing::warn!("{complaint}"),
-            None => tracing::info!("the certificate files have changed, and are in use"),
-            Some(_) => {}
+        let new = sources.choose(&old.own, &old.trust, ends_used);
+        for warning in new.warnings().filter(|it| old.warnings().all(|earlier| earlier != *it)) {
+            tracing::warn!("{warning}");
+        }
+        if new.complaint.is_none() && (has_changed || old.complaint.is_some()) {
+            tracing::info!("the certificate files have changed, and are in use");
         }
         *write(&self.in_use) = new.into();
     }
 }
 
 impl Sources {
-    /// The newest versions that may follow `old`.
-    fn choose(&mut self, old: &InUse, only: Option<End>) -> InUse {
-        let new_own = self.own.parsed.as_ref().unwrap_or(&old.own);
-        let new_authorities = self.authorities.parsed.as_ref().unwrap_or(&old.authorities);
-        let crls = self.crls.parsed.as_ref().unwrap_or(&old.crls).clone();
-        let before = faults(&old.own, &Trust::new(&old.authorities, crls.to_vec()));
-        let new_fault = |own, authorities| {
-            let after = faults(own, &Trust::new(authorities, crls.to_vec()));
-            let matters = |fault: &Distrust| !matches!(fault, Distrust::WrongUsage(end) if only.is_some_and(|only| only != *end));
-            after
-                .into_iter()
-                .zip(&before)
-                .find_map(|(after, before)| after.filter(|it| before.is_none() && matters(it)))
+    /// The newest versions that may follow our certificate `old_own` and `old_trust`.
+    fn choose(&mut self, old_own: &Arc<Own>, old_trust: &Arc<Trust>, ends_used: [bool; 2]) -> InUse {
+        let now = SystemTime::now();
+        let new_own = self.own.parsed.as_ref().unwrap_or(old_own);
+        let listed = self.authorities.parsed.as_ref().unwrap_or(&old_trust.authorities);
+        let crls = self.crls.parsed.as_ref().unwrap_or(&old_trust.crls);
+        let trust_in = |authorities: &[Authority]| match authorities == old_trust.authorities
+            && Arc::ptr_eq(crls, &old_trust.crls)
+        {
+            true => old_trust.clone(),
+            false => Arc::new(Trust::new(authorities.to_vec(), crls.clone())),
         };
-        let (own, authorities) =
-            [(new_own, new_authorities), (&old.own, new_authorities), (new_own, &old.authorities)]
-                .into_iter()
-                .find(|(own, authorities)| new_fault(own, authorities).is_none())
-                .unwrap_or((&old.own, &old.authorities));
-        let trust = match Arc::ptr_eq(authorities, &old.authorities) && Arc::ptr_eq(&crls, &old.crls) {
-            true => old.trust.clone(),
-            false => Trust::new(authorities, crls.to_vec()).into(),
+        let (old_trust, new_trust) = (trust_in(&old_trust.authorities), trust_in(listed));
+
+        // An endpoint that has agreed no key yet may need either usage, for as long as its old certificate lasts.
+        let last_call = end_of(old_own, &old_trust) - RENEW_BEFORE_END;
+        let is_needed = |end: End| ends_used[end as usize] || ends_used == [false; 2] && now < last_call;
+        let before = faults(old_own, &old_trust);
+        let new_fault = |own: &Own, trust: &Trust| {
+            let matters = |fault: &Distrust| !matches!(fault, Distrust::WrongUsage(end) if !is_needed(*end));
+            let mut pairs = faults(own, trust).into_iter().zip(&before);
+            pairs.find_map(|(after, before)| after.filter(|it| before.is_none() && matters(it)))
         };
+        let keeping_cas_of = |own| trust_in(&with_cas_of(own, &old_trust, listed));
+        let (own, trust) =
+            [(new_own, new_trust.clone()), (old_own, new_trust.clone()), (new_own, keeping_cas_of(new_own))]
+                .into_iter()
+                .find(|(own, trust)| new_fault(own, trust).is_none())
+                .unwrap_or_else(|| (old_own, keeping_cas_of(old_own)));
 
         let (certificate, ca) = (self.own.files[0].path.display(), self.authorities.files[0].path.display());
         let errors = [
@@ -246,47 +255,77 @@ impl Sources {
         ];
         let unusable =
             errors.into_iter().flatten().map(|error| format!("keeping the last good version: {error}"));
-        let waiting = new_fault(new_own, new_authorities).map(|fault| {
-            format!("keeping an earlier version of {certificate} or {ca}: by the new ones, our own certificate {fault}")
+        let is_newest = Arc::ptr_eq(own, new_own) && trust.authorities == *listed;
+        let waiting = new_fault(new_own, &new_trust).filter(|_| !is_newest).map(|fault| {
+            format!(
+                "keeping an earlier version of {certificate}, or its CA from an earlier version of {ca}: \
+                 by the new ones, our own certificate {fault}"
+            )
         });
         // One that is only for calling, or only for serving, is no mistake.
         let is_mistake = |fault: &Distrust| !matches!(fault, Distrust::WrongUsage(_));
         let refused = faults(own, &trust).into_iter().flatten().find(is_mistake);
         let refused = refused.map(|fault| format!("our own certificate, {certificate}, {fault}"));
-        let complaints = Vec::from_iter(unusable.chain(waiting).chain(refused));
-
-        let (now, expires_at) = (SystemTime::now(), end_of(own, &trust));
-        let moments = own
-            .validity
-            .iter()
-            .chain(&new_own.validity)
-            .flat_map(|it| [it.start, it.end])
-            .chain([expires_at]);
+        let [namesakes, strangers] = stray_crls(own, &trust);
+        let complaints = Vec::from_iter(unusable.chain(waiting).chain(refused).chain(namesakes));
         let complaint = (!complaints.is_empty()).then(|| complaints.join("; "));
-        let in_use =
-            InUse { own: own.clone(), trust, expires_at, complaint, authorities: authorities.clone(), crls };
-        // The margin covers a moment that has passed while this ran.
-        self.review_at = moments.map(|at| at + READ_EVERY).filter(|&at| at > now).min();
+
+        let expires_at = end_of(own, &trust);
+        let certificates = own.chain.iter().chain(&new_own.chain).chain(new_trust.listed());
+        let moments = certificates.flat_map(|it| [it.starts_at - MAX_SKEW, it.starts_at, it.expires_at]);
+        let (past, future): (Vec<_>, Vec<_>) =
+            moments.chain([expires_at, last_call]).partition(|&at| at <= now);
+        let in_use = InUse { own: own.clone(), trust, expires_at, complaint, remark: strangers };
+        self.chosen_for = (past.into_iter().max(), future.into_iter().min(), ends_used);
         in_use
     }
+
+    /// Whether the latest choice may be another by now, though no file has changed. The clock may also have been set back.
+    fn is_outdated(&self, ends_used: [bool; 2]) -> bool {
+        let (now, (from, until, ends)) = (SystemTime::now(), self.chosen_for);
+        from.is_some_and(|at| now < at) || until.is_some_and(|at| now >= at) || ends != ends_used
+    }
+}
+
+/// The `listed` CAs, with those on the path of our own certificate by the `old` ones. Of these, only the lowest admits anybody.
+fn with_cas_of(own: &Own, old: &Trust, listed: &[Authority]) -> Vec<Authority> {
+    let verified = [End::Caller, End::Server].into_iter().find_map(|end| old.verify(&own.key.cert, end).ok());
+    let on_path = verified.iter().flat_map(|it| &it.path[1..]).filter(|it| old.lists(it));
+    let kept = on_path.enumerate().map(|(nth, it)| Authority { certificate: it.clone(), admits: nth == 0 });
+    let is_gone = |kept: &Authority| listed.iter().all(|it| it.certificate != kept.certificate);
+    listed.iter().cloned().chain(kept.filter(is_gone)).collect()
+}
+
+/// What to say of the CRLs whose signers we do not know: of those with the name of a listed CA, and of the rest.
+/// The rest may be no mistake, since a peer's chain may have their CA.
+fn stray_crls(own: &Own, trust: &Trust) -> [Option<String>; 2] {
+    let known = Vec::from_iter(trust.listed().chain(&own.chain[1..]).cloned());
+    let (namesakes, strangers): (Vec<_>, Vec<_>) =
+        trust.crls.strays(&known).partition(|crl| trust.listed().any(|ca| ca.subject == crl.issuer));
+    [namesakes, strangers].map(|crls| {
+        let issuer = &crls.first()?.issuer_text;
+        Some(format!(
+            "no CA in the CA file has signed the CRL of {issuer:?}, so it is ignored unless a peer's chain has its signer; \
+             add the signer's certificate to the CA file, or remove that CRL"
+        ))
+    })
 }
 
 /// What speaks against our own certificate: by its dates alone, as a caller's, and as a server's.
 fn faults(own: &Own, trust: &Trust) -> [Option<Distrust>; 3] {
-    let (now, valid) = (SystemTime::now(), &own.validity[0]);
-    let by_dates = (now >= valid.end).then_some(Distrust::Expired);
-    let [as_caller, as_server] =
-        [End::Caller, End::Server].map(|end| trust.verify(own.key.cert.clone(), end).err());
-    [by_dates.or((now < valid.start).then_some(Distrust::NotValidYet)), as_caller, as_server]
+    let (now, ours) = (SystemTime::now(), &own.chain[0]);
+    let by_dates = (now >= ours.expires_at).then_some(Distrust::Expired);
+    let [as_caller, as_server] = [End::Caller, End::Server].map(|end| trust.verify(&own.key.cert, end).err());
+    [by_dates.or((now < ours.starts_at).then_some(Distrust::NotValidYet)), as_caller, as_server]
 }
 
 /// The earliest end on the path of our own certificate.
 fn end_of(own: &Own, trust: &Trust) -> SystemTime {
     let checked =
-        [End::Caller, End::Server].map(|end| trust.verify(own.key.cert.clone(), end).map(|it| it.expires_at));
+        [End::Caller, End::Server].map(|end| trust.verify(&own.key.cert, end).map(|it| it.expires_at));
     let otherwise = match checked.contains(&Err(Distrust::Expired)) {
-        true => own.validity.iter().map(|it| it.end).fold(SystemTime::now(), Ord::min),
-        false => own.validity[0].end,
+        true => own.chain.iter().map(|it| it.expires_at).fold(SystemTime::now(), Ord::min),
+        false => own.chain[0].expires_at,
     };
     checked.into_iter().flatten().next().unwrap_or(otherwise)
 }
@@ -301,24 +340,26 @@ fn parse_own(files: &[File]) -> Result<Arc<Own>, FileError> {
         })
     })?;
     certificate.parse(|_| {
-        let all = chain.iter().map(|der| Facts::of(der)).collect::<Result<Vec<_>, _>>();
-        let mut all = all.map_err(|_| "a certificate in it is damaged")?;
+        let all = chain.iter().map(|der| Certificate::new(der.clone())).collect::<Option<Vec<_>>>();
+        let mut all = all.ok_or("a certificate in it is damaged")?;
         // TLS wants ours first, and takes the others in any order.
-        let is_ours = |facts: &Facts| key.public_key().is_some_and(|ours| *ours == *facts.public_key);
+        let is_ours = |it: &Arc<Certificate>| key.public_key().is_some_and(|ours| *ours == *it.public_key);
         let no_match = || format!("no certificate in it is for the key in {}", private_key.path.display());
         let ours = all.iter().position(is_ours).ok_or_else(no_match)?;
         chain[..=ours].rotate_right(1);
         all.swap(0, ours);
-        let (names, validity) =
-            (all[0].names.clone(), all.iter().map(|it| it.starts_at..it.expires_at).collect());
-        Ok(Arc::new(Own { key: CertifiedKey::new(chain, key).into(), names, validity }))
+        Ok(Arc::new(Own {
+            key: CertifiedKey::new(chain, key).into(),
+            names: all[0].names.clone(),
+            chain: all,
+        }))
     })
 }
 
-fn parse_authorities(files: &[File]) -> Result<Authorities, FileError> {
-    files[0].parse(|bytes| pem::certificates(bytes)?.iter().map(Authority::new).collect())
+fn parse_authorities(files: &[File]) -> Result<Vec<Authority>, FileError> {
+    files[0].parse(|bytes| pem::certificates(bytes)?.into_iter().map(Authority::new).collect())
 }
 
-fn parse_crls(files: &[File]) -> Result<Crls, FileError> {
-    Ok(files.first().map(|file| file.parse(Crl::all_in)).transpose()?.unwrap_or_default().into())
+fn parse_crls(files: &[File]) -> Result<Arc<Crls>, FileError> {
+    Ok(files.first().map(|file| file.parse(Crls::new)).transpose()?.unwrap_or_default())
 }

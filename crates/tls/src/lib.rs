@@ -9,7 +9,8 @@
 //! | Module | Owns |
 //! |---|---|
 //! | `pem`, `files` | Reading the files, and which version of each is in use |
-//! | `trust`, `revocations` | Whether a chain is accepted |
+//! | `certificate`, `signature`, `der` | What one certificate says, and who has signed it |
+//! | `trust`, `constraints`, `revocations` | Whether a chain is accepted |
 //! | `demands` | What a call asks of its server's certificate |
 //! | `exchange`, `verifier` | One connection, at either end |
 //! | `servers`, `callers` | The pair keys with which we call, and those that we accept |
@@ -17,13 +18,17 @@
 //! | `tasks` | The threads |
 
 mod callers;
+mod certificate;
+mod constraints;
 mod demands;
+mod der;
 mod exchange;
 mod files;
 mod listener;
 mod pem;
 mod revocations;
 mod servers;
+mod signature;
 mod tasks;
 mod trust;
 mod verifier;
@@ -104,13 +109,9 @@ impl Tls {
         Some((chain.names.iter().map(|name| name.to_string()).collect(), chain.expires_at))
     }
 
-    /// The end at which it has agreed keys, if it has at just one.
-    fn only_end(&self) -> Option<trust::End> {
-        match self.handshakes.each_ref().map(|[agreed, _]| agreed.load(Relaxed) > 0) {
-            [true, false] => Some(trust::End::Caller),
-            [false, true] => Some(trust::End::Server),
-            _ => None,
-        }
+    /// Whether it has agreed keys at each end.
+    fn ends_used(&self) -> [bool; 2] {
+        self.handshakes.each_ref().map(|[agreed, _]| agreed.load(Relaxed) > 0)
     }
 
     fn count(&self, end: trust::End, has_failed: bool) {
@@ -162,10 +163,8 @@ fn write<T>(lock: &RwLock<T>) -> RwLockWriteGuard<'_, T> {
 /// Parses `bytes` as each kind of file, and as a stranger's certificate.
 #[cfg(fuzzing)]
 pub fn parse_anything(bytes: &[u8]) {
-    _ = (pem::private_key(bytes), revocations::Crl::all_in(bytes));
+    _ = (pem::private_key(bytes), revocations::Crls::new(bytes));
     let chain = pem::certificates(bytes).unwrap_or_else(|_| vec![bytes.to_vec().into()]);
-    _ = trust::Facts::of(&chain[0]);
-    if let Ok(authorities) = chain.iter().map(trust::Authority::new).collect::<Result<Vec<_>, _>>() {
-        _ = trust::Trust::new(&authorities, Vec::new()).verify(chain, trust::End::Caller);
-    }
+    let authorities = chain.iter().filter_map(|der| trust::Authority::new(der.clone()).ok()).collect();
+    _ = trust::Trust::new(authorities, Arc::default()).verify(&chain, trust::End::Caller);
 }

@@ -195,8 +195,9 @@ impl Servers {
             }
         }
         // The lanes wait for the lock, so it is taken for each address, and no chain is checked under it.
-        for (peer, chain, _) in
-            in_doubt.into_iter().filter(|(_, chain, has_ended)| *has_ended || !trust.accepts(chain))
+        for (peer, chain, _) in in_doubt
+            .into_iter()
+            .filter(|(_, chain, has_ended)| *has_ended || trust.check_again(chain).is_err())
         {
             if let Some(server) = write(&self.table).by_address.get_mut(&peer) {
                 server.pair.take_if(|pair| Arc::ptr_eq(&pair.server, &chain));

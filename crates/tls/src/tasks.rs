@@ -76,7 +76,7 @@ impl Tls {
         cores: usize,
         host: Arc<dyn Host>,
     ) -> io::Result<Threads> {
-        self.files.in_use().complaint.iter().for_each(|complaint| tracing::warn!("{complaint}"));
+        self.files.in_use().warnings().for_each(|warning| tracing::warn!("{warning}"));
         let starter = host.clone();
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(cores.clamp(1, MAX_WORKERS))
@@ -94,7 +94,7 @@ impl Tls {
             "lb-tls-files",
             READ_EVERY,
             host.clone(),
-            move |_| tls.files.follow(tls.only_end()),
+            move |_| tls.files.follow(tls.ends_used()),
             || (),
         )?;
         let tls = self.clone();

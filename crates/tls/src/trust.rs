@@ -1,4 +1,8 @@
-//! Whether a chain of certificates is accepted, and whom it names. webpki builds and checks the path.
+//! Whether a chain of certificates is accepted, and whom it names.
+//!
+//! webpki builds and checks the path from the peer's certificate to the first CA that is in the CA file. It takes that CA's name and key
+//! on trust, and looks no further. So the path is then followed upward, to the highest CA of the file that it reaches, and the CAs that
+//! webpki has not judged are judged here. A chain is accepted if any such whole path is good.
 
 use std::cell::Cell;
 use std::sync::atomic::AtomicU64;
@@ -9,13 +13,19 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
 use webpki::{EndEntityCert, KeyUsage, VerifiedPath};
-use x509_parser::prelude::{ASN1Time, FromDer, GeneralName, X509Certificate};
 
-use crate::demands::{SPIFFE, check_identity};
-use crate::revocations::{Crl, Issued, is_signed};
+use crate::callers::MAX_LIFETIME;
+use crate::certificate::Certificate;
+use crate::constraints;
+use crate::revocations::Crls;
+use crate::signature::Signed;
 
 /// A longer chain would let a stranger have many paths tried.
 const MAX_CHAIN: usize = 8;
+/// The most issuers that are tried above webpki's paths, for one chain. webpki has the same limit for its own.
+const MAX_ISSUERS_TRIED: u32 = 100;
+/// A certificate is accepted so long before it begins, since its CA's clock may be ahead of ours. Kerberos allows the same.
+pub const MAX_SKEW: Duration = Duration::from_secs(5 * 60);
 
 /// It is passed by name, so the application's choice of a default for the process does not matter.
 pub static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
@@ -48,95 +58,42 @@ pub enum Distrust {
     Nameless,
     #[error("is a CA's own; have that CA issue one for the endpoint")]
     IsAuthority,
+    #[error("has an issuer that is no CA, or that may have no more CAs below it")]
+    IssuerMayNotIssue,
+    #[error("has a name outside the name constraints of one of its CAs")]
+    OutsideConstraints,
     #[error("is unusable ({0})")]
     Unusable(String),
 }
 
-/// What is read from one certificate, whether or not it is trusted.
-pub struct Facts {
-    /// Its SPIFFE ID if it has one, and then its DNS names in lower case. The first is its identity.
-    pub names: Arc<[Box<str>]>,
-    pub starts_at: SystemTime,
-    pub expires_at: SystemTime,
-    pub public_key: Arc<[u8]>,
-    serial: Box<[u8]>,
-    issuer_name: Box<[u8]>,
-}
-
-impl Facts {
-    pub fn of(der: &[u8]) -> Result<Self, Distrust> {
-        let damaged = || Distrust::Unusable("it is not X.509".into());
-        let (_, certificate) = X509Certificate::from_der(der).map_err(|_| damaged())?;
-        let all = certificate.subject_alternative_name().map_err(|_| damaged())?;
-        let (mut uris, mut hosts) = (Vec::new(), Vec::new());
-        for name in all.iter().flat_map(|it| &it.value.general_names) {
-            match *name {
-                GeneralName::URI(uri) => uris.push(uri),
-                // A DNS name that spelled a URI could pass for that URI's holder.
-                GeneralName::DNSName(host) if !host.contains(':') => hosts.push(host.to_ascii_lowercase()),
-                _ => {}
-            }
-        }
-        // The SPIFFE standard has a certificate with several URIs name no workload.
-        let spiffe_id =
-            uris.iter().filter(|uri| uris.len() == 1 && uri.starts_with(SPIFFE)).map(|uri| uri.to_string());
-        let is_plain = |name: &String| check_identity(name.strip_prefix("*.").unwrap_or(name)).is_ok();
-        let time = |at: ASN1Time| UNIX_EPOCH + Duration::from_secs(at.timestamp().max(0).unsigned_abs());
-        Ok(Self {
-            names: spiffe_id.chain(hosts).filter(is_plain).map(Box::from).collect(),
-            starts_at: time(certificate.validity().not_before),
-            expires_at: time(certificate.validity().not_after),
-            public_key: certificate.public_key().raw.into(),
-            serial: certificate.serial.to_bytes_be().into(),
-            issuer_name: certificate.issuer().as_raw().into(),
-        })
-    }
-
-    fn issued_by(&self, issuer: &Self) -> Issued {
-        let (serial, issuer_name) = (self.serial.clone(), self.issuer_name.clone());
-        Issued { serial, issuer_name, issuer_key: issuer.public_key.clone() }
-    }
-}
+/// A peer's certificate, and then each one's issuer.
+type Path = Vec<Arc<Certificate>>;
 
 /// A certificate in the CA file.
+#[derive(Clone, PartialEq)]
 pub struct Authority {
-    der: CertificateDer<'static>,
-    anchor: TrustAnchor<'static>,
-    facts: Facts,
+    pub certificate: Arc<Certificate>,
+    /// If not, it has left the file, and is kept only to judge the CAs below it.
+    pub admits: bool,
 }
 
 impl Authority {
-    pub fn new(der: &CertificateDer<'static>) -> Result<Arc<Self>, String> {
-        let anchor = webpki::anchor_from_trusted_cert(der).ok().map(|anchor| anchor.to_owned());
-        let (anchor, facts) = anchor.zip(Facts::of(der).ok()).ok_or("a certificate in it is damaged")?;
-        Ok(Arc::new(Self { der: der.clone(), anchor, facts }))
-    }
-
-    fn names_as_issuer(&self, other: &Self) -> bool {
-        // An anchor's name lacks its outer tag and length.
-        self.der != other.der && self.facts.issuer_name.ends_with(&other.anchor.subject)
-    }
-
-    fn is_issued_by(&self, other: &Self) -> bool {
-        let check = || {
-            let ((_, own), (_, issuer)) =
-                (X509Certificate::from_der(&self.der).ok()?, X509Certificate::from_der(&other.der).ok()?);
-            is_signed(own.verify_signature(Some(issuer.public_key())), &own.signature_algorithm)
-        };
-        self.names_as_issuer(other) && check().unwrap_or(true)
+    pub fn new(der: CertificateDer<'static>) -> Result<Self, String> {
+        let certificate =
+            Certificate::new(der).filter(|it| webpki::anchor_from_trusted_cert(&it.der).is_ok());
+        Ok(Self { certificate: certificate.ok_or("a certificate in it is damaged")?, admits: true })
     }
 }
 
 /// A peer's chain that has been accepted.
 pub struct Verified {
     /// The peer's own certificate comes first.
-    pub chain: Vec<CertificateDer<'static>>,
+    pub chain: Vec<Arc<Certificate>>,
     pub names: Arc<[Box<str>]>,
     /// The earliest end of a certificate on its path.
     pub expires_at: SystemTime,
+    pub path: Path,
     end: End,
-    path: Vec<Issued>,
-    authority: Arc<Authority>,
     /// That of the latest [`Trust`] which has accepted it.
     edition: AtomicU64,
 }
@@ -144,117 +101,244 @@ pub struct Verified {
 /// One version of the CA file and the CRL file.
 pub struct Trust {
     edition: u64,
-    authorities: Vec<Arc<Authority>>,
-    /// Those of the authorities, in the same order.
-    anchors: Vec<TrustAnchor<'static>>,
-    crls: Vec<Arc<Crl>>,
+    pub authorities: Vec<Authority>,
+    /// The authorities at which webpki may end a path, and each as webpki sees it.
+    anchors: (Vec<Arc<Certificate>>, Vec<TrustAnchor<'static>>),
+    pub crls: Arc<Crls>,
 }
 
 impl Trust {
-    /// An intermediate CA that is listed beside its root is left out once that root revokes it, with all those below it.
-    pub fn new(listed: &[Arc<Authority>], crls: Vec<Arc<Crl>>) -> Self {
+    pub fn new(authorities: Vec<Authority>, crls: Arc<Crls>) -> Self {
         static EDITIONS: AtomicU64 = AtomicU64::new(0);
-        let (mut authorities, mut gone) = (listed.to_vec(), Vec::new());
-        let is_revoked = |it: &mut Arc<Authority>| {
-            let mut issuers = listed.iter().filter(|issuer| it.names_as_issuer(issuer));
-            issuers.any(|issuer| crls.iter().any(|crl| crl.revokes(&it.facts.issued_by(&issuer.facts))))
-        };
-        gone.extend(authorities.extract_if(.., is_revoked));
-        while let Some(above) = gone.pop() {
-            // It may have been certified again, with the same key.
-            if !authorities.iter().any(|it| it.anchor == above.anchor) {
-                gone.extend(authorities.extract_if(.., |it| it.is_issued_by(&above)));
-            }
-        }
-        let anchors = authorities.iter().map(|it| it.anchor.clone()).collect();
+        let admitting = authorities.iter().filter(|it| it.admits).map(|it| &it.certificate);
+        let anchors = admitting.filter_map(|it| Some((it.clone(), constraints::anchor_of(it)?.0))).unzip();
         Self { edition: EDITIONS.fetch_add(1, Relaxed), authorities, anchors, crls }
     }
 
     /// Checks the chain of a peer that is at this `end`. It says nothing of whether the peer holds the private key.
-    pub fn verify(&self, chain: Vec<CertificateDer<'static>>, end: End) -> Result<Verified, Distrust> {
+    pub fn verify(&self, chain: &[CertificateDer<'_>], end: End) -> Result<Verified, Distrust> {
         let Some((own, others)) = chain.split_first().filter(|_| chain.len() <= MAX_CHAIN) else {
             return Err(Distrust::Unusable(format!("a chain has 1 to {MAX_CHAIN} certificates")));
         };
-        let usage = if end == End::Caller { KeyUsage::client_auth() } else { KeyUsage::server_auth() };
-        // webpki tries another path if this refuses one, as when the CA file has an expired CA before its renewal.
-        let outcome = Cell::new(None);
-        let judge = |path: &VerifiedPath<'_>| {
-            let judged = self.judge(path, end);
-            let verdict = judged.as_ref().map(drop).map_err(|_| webpki::Error::UnknownIssuer);
-            outcome.set(Some(judged));
-            verdict
-        };
-        let algorithms = PROVIDER.signature_verification_algorithms.all;
-        let built = EndEntityCert::try_from(own).and_then(|own| {
-            own.verify_for_usage(
-                algorithms,
-                &self.anchors,
-                others,
-                UnixTime::now(),
-                usage,
-                None,
-                Some(&judge),
-            )
-            .map(drop)
-        });
-        match (built, outcome.into_inner()) {
-            (Ok(()), Some(Ok(verified))) => Ok(Verified { chain, ..verified }),
-            (_, Some(Err(distrust))) => Err(distrust),
-            (built, _) => Err(distrust_of(built.err().unwrap_or(webpki::Error::UnknownIssuer), end)),
-        }
+        let parse = |der: &CertificateDer<'_>| Certificate::new(der.clone().into_owned());
+        let own = parse(own).ok_or_else(|| Distrust::Unusable("it is not X.509".into()))?;
+        self.verify_parsed([own].into_iter().chain(others.iter().filter_map(parse)).collect(), end)
     }
 
-    /// Whether [`Self::accepts`] has nothing to work out.
+    fn verify_parsed(&self, chain: Vec<Arc<Certificate>>, end: End) -> Result<Verified, Distrust> {
+        let now = SystemTime::now();
+        let search = Search { trust: self, chain: &chain, end, now, tries_left: MAX_ISSUERS_TRIED.into() };
+        let path = search.path()?;
+        let names = chain[0].names.clone();
+        if names.is_empty() {
+            return Err(Distrust::Nameless);
+        }
+        let expires_at = path.iter().map(|it| it.expires_at).fold(chain[0].expires_at, Ord::min);
+        Ok(Verified { chain, names, expires_at, path, end, edition: self.edition.into() })
+    }
+
+    /// Whether [`Self::check_again`] has nothing to work out.
     pub fn has_accepted(&self, peer: &Verified) -> bool {
         peer.edition.load(Relaxed) == self.edition
     }
 
-    /// Whether a chain that an earlier version has accepted is accepted still. It checks no signature while the chain's CA stays.
-    pub fn accepts(&self, peer: &Verified) -> bool {
-        let is_accepted = match self.authorities.iter().any(|it| it.der == peer.authority.der) {
-            true => !self.revokes(&peer.path),
-            false => self.verify(peer.chain.clone(), peer.end).is_ok(),
-        };
-        if is_accepted {
-            peer.edition.store(self.edition, Relaxed);
+    /// Checks a chain that an earlier version has accepted. A review asks about thousands, so it searches again only if the path may differ.
+    pub fn check_again(&self, peer: &Verified) -> Result<(), Distrust> {
+        if self.has_accepted(peer) {
+            return Ok(());
         }
-        is_accepted
+        let mut needs_search = !self.has_same_path(peer);
+        if let Some(revoked) = self.first_revoked(&peer.path, &peer.chain).filter(|_| !needs_search) {
+            let mut known = self.listed().chain(&peer.chain);
+            let is_certified_again = known.any(|it| it != revoked && it.has_holder_of(revoked));
+            needs_search = is_certified_again.then_some(true).ok_or(Distrust::Revoked)?;
+        }
+        if needs_search {
+            // The peer's key must not outlast the new path.
+            let key_ends_by = peer.expires_at.min(SystemTime::now() + MAX_LIFETIME);
+            if self.verify_parsed(peer.chain.clone(), peer.end)?.expires_at < key_ends_by {
+                return Err(Distrust::Expired);
+            }
+        }
+        peer.edition.store(self.edition, Relaxed);
+        Ok(())
     }
 
-    /// Makes the checks that webpki leaves to us. The result lacks its chain.
-    fn judge(&self, path: &VerifiedPath<'_>, end: End) -> Result<Verified, Distrust> {
-        let place = self.anchors.iter().position(|anchor| std::ptr::eq(anchor, path.anchor()));
-        let authority = self.authorities[place.ok_or(Distrust::UnknownIssuer)?].clone();
-        let certificates =
-            [path.end_entity().der()].into_iter().chain(path.intermediate_certificates().map(|it| it.der()));
-        let below = certificates.map(|der| Facts::of(&der)).collect::<Result<Vec<_>, _>>()?;
-        let issuers = below[1..].iter().chain([&authority.facts]);
-        let path = Vec::from_iter(below.iter().zip(issuers).map(|(it, issuer)| it.issued_by(issuer)));
-        let expires_at = below.iter().map(|it| it.expires_at).fold(authority.facts.expires_at, Ord::min);
-        let names = below[0].names.clone();
-        if self.revokes(&path) {
-            Err(Distrust::Revoked)
-        } else if SystemTime::now() >= expires_at {
-            Err(Distrust::Expired)
-        } else if names.is_empty() {
-            Err(Distrust::Nameless)
-        } else {
-            Ok(Verified {
-                chain: Vec::new(),
-                names,
-                expires_at,
-                end,
-                path,
-                authority,
-                edition: self.edition.into(),
-            })
-        }
+    /// Whether the file still has what a peer's path took from it, and nothing by which that path could go higher.
+    fn has_same_path(&self, Verified { chain, path, .. }: &Verified) -> bool {
+        let top = &path[path.len() - 1];
+        let mut loose_ends = chain.iter().filter(|it| !path.contains(it)).chain([top]);
+        let may_lead_on = |it: &Arc<Certificate>| self.listed().any(|ca| ca.subject == it.issuer);
+        self.admits(path)
+            && path.iter().all(|it| self.lists(it) || it != top && chain.contains(it))
+            && (top.is_root() || !loose_ends.any(may_lead_on))
     }
 
-    fn revokes(&self, path: &[Issued]) -> bool {
-        path.iter().any(|certificate| self.crls.iter().any(|crl| crl.revokes(certificate)))
+    pub fn listed(&self) -> impl Iterator<Item = &Arc<Certificate>> + Clone {
+        self.authorities.iter().map(|it| &it.certificate)
+    }
+
+    pub fn lists(&self, certificate: &Arc<Certificate>) -> bool {
+        self.listed().any(|it| it == certificate)
+    }
+
+    fn admits(&self, path: &[Arc<Certificate>]) -> bool {
+        path[1..].iter().any(|it| self.anchors.0.contains(it))
+    }
+
+    fn first_revoked<'a>(&self, path: &'a Path, chain: &[Arc<Certificate>]) -> Option<&'a Arc<Certificate>> {
+        let place =
+            (0..path.len()).find(|&place| self.crls.revoke(&path[place..], self.listed().chain(chain)))?;
+        Some(&path[place])
     }
 }
+
+/// The search for one chain's path.
+struct Search<'a> {
+    trust: &'a Trust,
+    chain: &'a [Arc<Certificate>],
+    end: End,
+    now: SystemTime,
+    tries_left: Cell<u32>,
+}
+
+impl Search<'_> {
+    fn path(&self) -> Result<Path, Distrust> {
+        let (cas, anchors) = &self.trust.anchors;
+        // webpki must also stop at a CA whose constraints it cannot read. The path goes on from there as from any anchor.
+        let constrained = self.chain[1..].iter().filter_map(|it| {
+            constraints::anchor_of(it).filter(|&(_, hides_some)| hides_some).map(|(anchor, _)| (it, anchor))
+        });
+        let listed =
+            cas.iter().zip(anchors).filter(|(ca, _)| self.chain.iter().any(|it| it.issuer == ca.subject));
+        let (cas, anchors): (Vec<_>, Vec<_>) =
+            listed.map(|(ca, anchor)| (ca, anchor.clone())).chain(constrained).unzip();
+
+        // webpki tries another path if this refuses one, as when the CA file has an expired CA before its renewal.
+        let outcome = Cell::new(None);
+        let judge = |found: &VerifiedPath<'_>| {
+            let between =
+                found.intermediate_certificates().map(|it| self.chain.iter().find(|own| own.der == it.der()));
+            let anchor =
+                anchors.iter().position(|it| std::ptr::eq(it, found.anchor())).map(|place| cas[place]);
+            let path =
+                [Some(&self.chain[0])].into_iter().chain(between).chain([anchor]).map(Option::<&_>::cloned);
+            let judged = self
+                .complete(path.collect::<Option<_>>().ok_or(webpki::Error::UnknownIssuer)?, found.anchor());
+            let verdict = judged.as_ref().map(drop).map_err(|_| webpki::Error::UnknownIssuer);
+            if !matches!(judged, Err(Distrust::UnknownIssuer)) {
+                outcome.set(Some(judged));
+            }
+            verdict
+        };
+        match (self.ask_webpki(self.chain, &anchors, Some(&judge)), outcome.into_inner()) {
+            (Ok(()), Some(Ok(path))) => Ok(path),
+            (_, Some(Err(distrust))) => Err(distrust),
+            (built, _) => Err(built.err().unwrap_or(Distrust::UnknownIssuer)),
+        }
+    }
+
+    fn ask_webpki(
+        &self,
+        chain: &[Arc<Certificate>],
+        anchors: &[TrustAnchor<'_>],
+        judge: Option<&Judge<'_>>,
+    ) -> Result<(), Distrust> {
+        let usage = if self.end == End::Caller { KeyUsage::client_auth() } else { KeyUsage::server_auth() };
+        let starts = chain.iter().map(|it| it.starts_at).filter(|&at| at <= self.now + MAX_SKEW);
+        let time = starts.fold(self.now, Ord::max).duration_since(UNIX_EPOCH).unwrap_or_default();
+        let others = Vec::from_iter(chain[1..].iter().map(|it| CertificateDer::from(&*it.der)));
+        let algorithms = PROVIDER.signature_verification_algorithms.all;
+        let built = EndEntityCert::try_from(&chain[0].der).and_then(|own| {
+            let time = UnixTime::since_unix_epoch(time);
+            own.verify_for_usage(algorithms, anchors, &others, time, usage, None, judge).map(drop)
+        });
+        built.map_err(|error| distrust_of(error, self.end))
+    }
+
+    /// A good whole path that begins with the one which webpki has `built` to `anchor`.
+    fn complete(&self, built: Path, anchor: &TrustAnchor<'_>) -> Result<Path, Distrust> {
+        let mut distrust = Distrust::UnknownIssuer;
+        for path in self.ways_up(built.clone())?.into_iter().filter(|path| self.trust.admits(path)) {
+            match self.check(&path).and_then(|()| self.check_constraints(&path, built.len() - 1, anchor)) {
+                Ok(()) => return Ok(path),
+                Err(reason) => distrust = reason,
+            }
+        }
+        Err(distrust)
+    }
+
+    /// Each way to carry `path` on to a listed CA above which no other can be reached.
+    fn ways_up(&self, path: Path) -> Result<Vec<Path>, Distrust> {
+        let (top, mut ways) = (&path[path.len() - 1], Vec::new());
+        let is_listed = self.trust.lists(top);
+        if is_listed && top.is_root() {
+            return Ok(vec![path]);
+        }
+        let shown = self.chain[1..].iter().filter(|it| !self.trust.lists(it));
+        for issuer in self.trust.listed().chain(shown).filter(|it| it.subject == top.issuer) {
+            if path.iter().any(|it| it.has_holder_of(issuer)) {
+                continue;
+            }
+            let too_many = || Distrust::Unusable("too many CAs have the names of its issuers".into());
+            self.tries_left.set(self.tries_left.get().checked_sub(1).ok_or_else(too_many)?);
+            let signed = top.is_issued_by(issuer);
+            if signed == Signed::Yes || signed == Signed::Perhaps && is_listed {
+                ways.extend(self.ways_up([&path[..], std::slice::from_ref(issuer)].concat())?);
+            }
+        }
+        if ways.is_empty() && is_listed {
+            ways.push(path);
+        }
+        Ok(ways)
+    }
+
+    /// Checks what webpki does not check of an anchor or above it, and two things that it never checks: `keyCertSign` and our CRLs.
+    fn check(&self, path: &Path) -> Result<(), Distrust> {
+        let (own, issuers) = (&path[0], &path[1..]);
+        let mut cas_below = 0;
+        for issuer in issuers {
+            // A peer's own certificate may be listed. It vouches for itself alone.
+            let is_own = issuer.has_holder_of(own) && issuer.names == own.names;
+            if !is_own && (!issuer.is_ca || issuer.max_path_length.is_some_and(|most| cas_below > most)) {
+                return Err(Distrust::IssuerMayNotIssue);
+            }
+            cas_below += u32::from(!issuer.is_self_issued());
+        }
+        if self.trust.first_revoked(path, self.chain).is_some() {
+            Err(Distrust::Revoked)
+        } else if path.iter().any(|it| self.now >= it.expires_at) {
+            Err(Distrust::Expired)
+        } else if path.iter().any(|it| self.now + MAX_SKEW < it.starts_at) {
+            Err(Distrust::NotValidYet)
+        } else if issuers.iter().any(|it| !it.usages[self.end as usize]) {
+            Err(Distrust::WrongUsage(self.end))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Checks the name constraints that webpki has not seen. Its `anchor` has this `place` on the path.
+    fn check_constraints(&self, path: &Path, place: usize, anchor: &TrustAnchor<'_>) -> Result<(), Distrust> {
+        for (height, ca) in path.iter().enumerate().skip(place) {
+            let (seen, hides_some) = constraints::anchor_of(ca).ok_or(Distrust::OutsideConstraints)?;
+            if hides_some && !constraints::allow(ca, &path[..height]) {
+                return Err(Distrust::OutsideConstraints);
+            }
+            if height > place && seen.name_constraints.is_some() {
+                let constrained = TrustAnchor { name_constraints: seen.name_constraints, ..anchor.clone() };
+                self.ask_webpki(&path[..place], &[constrained], None)?;
+            }
+            if !self.trust.admits(&path[..=height]) {
+                // Only the peer vouches for this CA so far, so it may have no critical extension that webpki does not know.
+                EndEntityCert::try_from(&ca.der).map_err(|error| distrust_of(error, self.end))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+type Judge<'a> = dyn Fn(&VerifiedPath<'_>) -> Result<(), webpki::Error> + 'a;
 
 fn distrust_of(error: webpki::Error, end: End) -> Distrust {
     use webpki::Error;
@@ -267,6 +351,8 @@ fn distrust_of(error: webpki::Error, end: End) -> Distrust {
         Error::CertNotValidYet { .. } => Distrust::NotValidYet,
         Error::RequiredEkuNotFoundContext(_) => Distrust::WrongUsage(end),
         Error::CaUsedAsEndEntity => Distrust::IsAuthority,
+        Error::EndEntityUsedAsCa | Error::PathLenConstraintViolated => Distrust::IssuerMayNotIssue,
+        Error::NameConstraintViolation => Distrust::OutsideConstraints,
         // `openssl x509 -req` writes version 1 when it is given no extension.
         Error::UnsupportedCertVersion => Distrust::Nameless,
         Error::UnsupportedSignatureAlgorithmContext(_) => {
@@ -275,3 +361,7 @@ fn distrust_of(error: webpki::Error, end: End) -> Distrust {
         other => Distrust::Unusable(other.to_string()),
     }
 }
+
+#[cfg(test)]
+#[path = "trust_tests.rs"]
+mod tests;

@@ -29,8 +29,8 @@ impl Verifier {
     }
 
     fn verify(&self, own: &CertificateDer<'_>, others: &[CertificateDer<'_>], end: End) -> Result<(), Error> {
-        let chain = [own].into_iter().chain(others).map(|it| it.clone().into_owned()).collect();
-        let outcome = self.trust.verify(chain, end);
+        let chain = Vec::from_iter([own].into_iter().chain(others).map(|it| CertificateDer::from(&**it)));
+        let outcome = self.trust.verify(&chain, end);
         // This chooses the alert that the peer gets.
         let verdict = outcome.as_ref().map(drop).map_err(|distrust| match distrust {
             Distrust::UnknownIssuer => CertificateError::UnknownIssuer,
@@ -38,7 +38,10 @@ impl Verifier {
             Distrust::Revoked => CertificateError::Revoked,
             Distrust::WrongUsage(_) => CertificateError::InvalidPurpose,
             Distrust::Nameless => CertificateError::ApplicationVerificationFailure,
-            Distrust::IsAuthority | Distrust::Unusable(_) => CertificateError::BadEncoding,
+            Distrust::IsAuthority
+            | Distrust::IssuerMayNotIssue
+            | Distrust::OutsideConstraints
+            | Distrust::Unusable(_) => CertificateError::BadEncoding,
         });
         *self.outcome.lock().unwrap_or_else(PoisonError::into_inner) = Some(outcome);
         Ok(verdict?)

@@ -52,6 +52,16 @@ fn parameters(common_name: &str) -> CertificateParams {
     parameters
 }
 
+/// A name constraint that permits or excludes the URIs of one `domain`, which rcgen cannot write.
+pub fn uri_constraint(is_permitted: bool, domain: &str) -> rcgen::CustomExtension {
+    let wrap = |contents: Vec<u8>, tag| [vec![tag, contents.len() as u8], contents].concat();
+    let tags = [0x86, 0x30, if is_permitted { 0xa0 } else { 0xa1 }, 0x30];
+    let der = tags.into_iter().fold(domain.into(), wrap);
+    let mut extension = rcgen::CustomExtension::from_oid_content(&[2, 5, 29, 30], der);
+    extension.set_criticality(true);
+    extension
+}
+
 impl Authority {
     /// A root.
     pub fn new(name: &str) -> Self {
