@@ -3,7 +3,9 @@
 //! What must stay true: a key outlives the time that its caller was granted by long enough for the last call to end.
 //! It goes at once if its certificate is no longer accepted.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, RwLock};
@@ -12,7 +14,7 @@ use std::time::{Duration, Instant, SystemTime};
 use lanebreak_proto::{Credential, Key};
 
 use crate::exchange::Grant;
-use crate::trust::{Trust, Verified};
+use crate::trust::{Distrust, Trust, Verified};
 use crate::{read, write};
 
 /// The period of forward secrecy: a process that is broken into holds no key that is older.
@@ -21,6 +23,8 @@ pub const MAX_LIFETIME: Duration = Duration::from_secs(60 * 60);
 const GRACE: Duration = Duration::from_secs(3);
 /// The lanes look through all of their sessions whenever keys go. So one that is merely old waits this long for others.
 const DROP_TOGETHER: Duration = Duration::from_secs(30);
+/// A caller agrees a key for calls that wait, and no call waits for longer.
+const USED_WITHIN: Duration = Duration::from_secs(2);
 /// Over three times what 19,200 callers need while each has a key and its successor.
 const MAX_KEYS: usize = 1 << 17;
 /// What a key counts for beside its chain.
@@ -44,7 +48,11 @@ struct Table {
 struct Entry {
     credential: Arc<Credential>,
     caller: Verified,
+    from: IpAddr,
+    added_at: Instant,
     ends_at: Instant,
+    /// Whether any hello has named it.
+    is_used: AtomicBool,
 }
 
 impl Entry {
@@ -61,7 +69,10 @@ impl Default for Callers {
 
 impl Callers {
     pub fn find(&self, id: u32) -> Option<Arc<Credential>> {
-        Some(read(&self.table).by_id.get(&id)?.credential.clone())
+        let table = read(&self.table);
+        let entry = table.by_id.get(&id)?;
+        entry.is_used.store(true, Relaxed);
+        Some(entry.credential.clone())
     }
 
     pub fn len(&self) -> usize {
@@ -69,26 +80,40 @@ impl Callers {
     }
 
     /// Accepts `key` from now on, under an id for which `is_taken` does not hold.
-    pub fn add(&self, key: Key, caller: Verified, is_taken: impl Fn(u32) -> bool) -> Grant {
+    ///
+    /// A handshake may last for seconds, so the caller is judged again. `trust` is asked once the key is in the table, where any later
+    /// review finds it.
+    pub fn add(
+        &self,
+        key: Key,
+        (caller, from): (Verified, IpAddr),
+        is_taken: impl Fn(u32) -> bool,
+        trust: impl FnOnce() -> Arc<Trust>,
+    ) -> Result<Grant, Distrust> {
         if read(&self.table).bytes >= self.max_bytes {
             self.evict();
         }
-        let lifetime = lifetime_until(caller.expires_at);
-        loop {
+        let lifetime =
+            Some(lifetime_until(caller.expires_at)).filter(|it| !it.is_zero()).ok_or(Distrust::Expired)?;
+        let (id, entry) = loop {
             // Were ids counted, each of a restarted server's would be one that some caller has from its predecessor.
             let id = getrandom::u32().expect("the operating system has randomness");
             if id == 0 || is_taken(id) {
                 continue;
             }
             let credential = Credential::of_pair(id, key.clone(), caller.names.clone()).into();
-            let mut table = write(&self.table);
+            let (added_at, mut table) = (Instant::now(), write(&self.table));
             if !table.by_id.contains_key(&id) {
-                let entry = Entry { credential, caller, ends_at: Instant::now() + lifetime };
+                let ends_at = added_at + lifetime;
+                let entry =
+                    Arc::new(Entry { credential, caller, from, added_at, ends_at, is_used: false.into() });
                 table.bytes += entry.bytes();
-                table.by_id.insert(id, entry.into());
-                return Grant { id, lifetime };
+                table.by_id.insert(id, entry.clone());
+                break (id, entry);
             }
-        }
+        };
+        let verdict = trust().check_again(&entry.caller).inspect_err(|_| self.remove(&[entry]));
+        verdict.map(|()| Grant { id, lifetime })
     }
 
     /// Drops the keys that have ended, and those that `trust` does not accept. Returns whether any key has gone.
@@ -108,15 +133,28 @@ impl Callers {
         self.has_evicted.swap(false, Relaxed) || !gone.is_empty()
     }
 
-    /// Drops the oldest sixteenth of the keys of the identity that holds the most, so that a member which floods pays for it.
+    /// Makes room, so that whoever floods the table pays for it. Keys that were never used go, if they are many. If not, the identity
+    /// that holds the most loses a sixteenth of its keys, from those of its hosts that hold the most, and each host's oldest first.
     fn evict(&self) {
-        let all = Vec::from_iter(read(&self.table).by_id.values().cloned());
-        let mut by_identity = HashMap::<_, Vec<_>>::new();
-        all.iter().for_each(|it| by_identity.entry(&it.caller.names[0]).or_default().push(it.clone()));
-        let bytes = |keys: &Vec<Arc<Entry>>| keys.iter().map(|it| it.bytes()).sum::<usize>();
-        let mut keys = by_identity.into_values().max_by_key(bytes).unwrap_or_default();
-        keys.sort_by_key(|it| it.ends_at);
-        self.remove(&keys[..keys.len().div_ceil(16)]);
+        let mut all = Vec::from_iter(read(&self.table).by_id.values().cloned());
+        let now = Instant::now();
+        let is_spare = |it: &&Arc<Entry>| !it.is_used.load(Relaxed) && now >= it.added_at + USED_WITHIN;
+        let mut doomed = Vec::from_iter(all.iter().filter(is_spare).cloned());
+        if doomed.len() <= all.len() / 64 {
+            all.sort_by_key(|it| Reverse(it.added_at));
+            let (mut by_identity, mut counts) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, usize>::new());
+            for entry in &all {
+                let newer_of_its_host =
+                    counts.entry((entry.from, &entry.caller.chain[0].public_key)).or_default();
+                by_identity.entry(&entry.caller.names[0]).or_default().push((*newer_of_its_host, entry));
+                *newer_of_its_host += 1;
+            }
+            let bytes = |keys: &Vec<(_, &Arc<Entry>)>| keys.iter().map(|(_, it)| it.bytes()).sum::<usize>();
+            let mut keys = by_identity.into_values().max_by_key(bytes).unwrap_or_default();
+            keys.sort_by_key(|&(newer, it)| (Reverse(newer), it.added_at));
+            doomed.extend(keys[..keys.len().div_ceil(16)].iter().map(|&(_, it)| it.clone()));
+        }
+        self.remove(&doomed);
         self.has_evicted.store(true, Relaxed);
     }
 

@@ -5,14 +5,60 @@ use crate::pem;
 use crate::revocations::Crls;
 use crate::trust::{Authority, End};
 
-fn trust_in(ca: &certificates::Authority, crl: &str) -> Trust {
+fn trust_in(ca: &certificates::Authority, crl: &str) -> Arc<Trust> {
     let root = Authority::new(pem::certificates(ca.root.as_bytes()).unwrap().remove(0)).unwrap();
-    Trust::new(vec![root], Crls::new(crl.as_bytes()).unwrap())
+    Trust::new(vec![root], Crls::new(crl.as_bytes()).unwrap()).into()
 }
 
-fn add(callers: &Callers, trust: &Trust, issued: &Issued) -> Grant {
+fn add(callers: &Callers, trust: &Arc<Trust>, issued: &Issued) -> Grant {
+    add_from(1, callers, [trust; 2], issued).unwrap()
+}
+
+/// The handshake begins under the first trust, and ends under the second.
+fn add_from(
+    host: u8,
+    callers: &Callers,
+    trusts: [&Arc<Trust>; 2],
+    issued: &Issued,
+) -> Result<Grant, Distrust> {
     let chain = pem::certificates(issued.certificate.as_bytes()).unwrap();
-    callers.add(Key::generate(), trust.verify(&chain, End::Caller).unwrap(), |id| id % 2 == 0)
+    let caller = (trusts[0].verify(&chain, End::Caller).unwrap(), [10, 0, 0, host].into());
+    callers.add(Key::generate(), caller, |id| id % 2 == 0, || trusts[1].clone())
+}
+
+#[test]
+fn a_host_that_floods_the_table_costs_other_hosts_of_its_identity_nothing() {
+    let (ca, callers) =
+        (certificates::Authority::new("root"), Callers { max_bytes: 200 * KEY_BYTES, ..Callers::default() });
+    let (trust, worker) = (trust_in(&ca, &ca.crl(&[])), ca.issue(&["worker"]));
+    let add = |host| add_from(host, &callers, [&trust; 2], &worker).unwrap().id;
+    let kept = Vec::from_iter((1..=40).map(add));
+    for _ in 0..1_000 {
+        assert!(callers.find(add(200)).is_some() && callers.len() <= 100);
+    }
+    assert!(kept.into_iter().all(|id| callers.find(id).is_some()));
+}
+
+#[test]
+fn keys_that_were_never_used_make_room_before_any_other() {
+    let (ca, callers) =
+        (certificates::Authority::new("root"), Callers { max_bytes: 200 * KEY_BYTES, ..Callers::default() });
+    let (trust, worker) = (trust_in(&ca, &ca.crl(&[])), ca.issue(&["worker"]));
+    let kept = Vec::from_iter((0..40).map(|_| add(&callers, &trust, &worker).id));
+    for _ in 0..300 {
+        assert!(kept.iter().all(|&id| callers.find(id).is_some()) && callers.len() <= 100);
+        let id = add(&callers, &trust, &worker).id;
+        Arc::get_mut(write(&callers.table).by_id.get_mut(&id).unwrap()).unwrap().added_at -= USED_WITHIN;
+    }
+}
+
+#[test]
+fn a_handshake_that_ends_after_a_revocation_gets_no_key() {
+    let (ca, callers) = (certificates::Authority::new("root"), Callers::default());
+    let issued = ca.issue(&["late"]);
+    let (old, new) = (trust_in(&ca, &ca.crl(&[])), trust_in(&ca, &ca.crl(&[&issued.serial])));
+    assert_eq!(add_from(1, &callers, [&old, &new], &issued).err(), Some(Distrust::Revoked));
+    assert_eq!(callers.len(), 0);
 }
 
 #[test]

@@ -8,8 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, RwLock};
 
 use lanebreak_proto::RoleId;
-use rustls::pki_types::{DnsName, ServerName};
-use webpki::EndEntityCert;
+use rustls::pki_types::DnsName;
 
 use crate::trust::Verified;
 use crate::{read, write};
@@ -65,10 +64,15 @@ impl Demand {
         match self {
             Self::Any => true,
             Self::SpiffeId(id) => *server.names[0] == **id,
-            Self::Host(host) => DnsName::try_from(&**host).is_ok_and(|name| {
-                EndEntityCert::try_from(&server.chain[0].der)
-                    .is_ok_and(|it| it.verify_is_valid_for_subject_name(&ServerName::DnsName(name)).is_ok())
-            }),
+            // webpki's own check wants two labels after a wildcard, and a pod's short name in Kubernetes has one.
+            Self::Host(host) => {
+                let domain = host.split_once('.').map(|(_, domain)| domain);
+                let fits = |name: &str| match name.strip_prefix("*.") {
+                    Some(rest) => domain.is_some_and(|domain| rest.eq_ignore_ascii_case(domain)),
+                    None => name.eq_ignore_ascii_case(host),
+                };
+                DnsName::try_from(&**host).is_ok() && server.names.iter().any(|name| fits(name))
+            }
         }
     }
 

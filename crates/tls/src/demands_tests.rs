@@ -50,3 +50,18 @@ fn a_host_name_never_demands_a_spiffe_id() {
     demands.role_for_identity(Some(text));
     assert_eq!(demands.of(demands.role_for_host(text)), Some(Demand::Host(text.into())));
 }
+
+#[test]
+fn a_wildcard_stands_for_one_label_even_before_a_single_other() {
+    let ca = lanebreak_test_support::certificates::Authority::new("root");
+    let chain =
+        crate::pem::certificates(ca.issue(&["*.cache", "Store.jobs"]).certificate.as_bytes()).unwrap();
+    let server =
+        crate::trust::tests::trust(&[&ca.root], &[]).verify(&chain, crate::trust::End::Server).unwrap();
+    for host in ["cache-0.cache", "cache-0.Cache.", "store.JOBS"] {
+        assert!(Demand::host(host).is_met_by(&server), "{host}");
+    }
+    for host in ["cache", ".cache", "*.cache", "a.b.cache", "a.cache.org", "a.store.jobs"] {
+        assert!(!Demand::host(host).is_met_by(&server), "{host}");
+    }
+}

@@ -74,7 +74,8 @@ pub enum Failure {
 impl Failure {
     fn of(error: io::Error, verifier: &Verifier) -> Self {
         use AlertDescription as Alert;
-        if let Some(Err(distrust)) = verifier.take_outcome() {
+        let refused_later = || error.get_ref()?.downcast_ref::<Distrust>().cloned();
+        if let Some(distrust) = verifier.take_outcome().and_then(Result::err).or_else(refused_later) {
             return Self::Theirs(distrust);
         }
         match error.get_ref().and_then(|inner| inner.downcast_ref()) {
@@ -125,11 +126,11 @@ pub async fn call(files: &InUse, local: IpAddr, peer: SocketAddr) -> Result<Agre
     exchange.await.map_err(|error| Failure::of(error, &verifier))
 }
 
-/// Agrees a key with a caller. `keep` makes the key usable, before the caller hears of it.
+/// Agrees a key with a caller. `keep` makes the key usable, before the caller hears of it, or refuses it.
 pub async fn serve(
     files: &InUse,
     mut stream: lanebreak_tcp::Stream,
-    keep: impl FnOnce(Key, Verified) -> Grant,
+    keep: impl FnOnce(Key, Verified) -> Result<Grant, Distrust>,
 ) -> Result<(), Failure> {
     let verifier = Verifier::new(files.trust.clone());
     let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
@@ -145,7 +146,7 @@ pub async fn serve(
         let bounded = tokio::io::join(reader.take(MAX_CALLERS_BYTES), writer);
         let mut stream = TlsAcceptor::from(Arc::new(config)).accept(bounded).await?;
         let (key, caller) = conclude(stream.get_ref().1, &verifier)?;
-        let Grant { id, lifetime } = keep(key, caller);
+        let Grant { id, lifetime } = keep(key, caller).map_err(io::Error::other)?;
         stream.write_u64(u64::from(id) << 32 | lifetime.as_millis().min(u32::MAX.into()) as u64).await?;
         stream.flush().await
     };

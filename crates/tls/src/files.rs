@@ -8,8 +8,7 @@
 //!   else in the CA file.
 //! - No bad file holds up a good CRL.
 
-use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -17,19 +16,19 @@ use rustls::sign::CertifiedKey;
 
 use crate::certificate::Certificate;
 use crate::revocations::Crls;
+use crate::source::{File, FileError, FileSystem, Reader, Source};
 use crate::trust::{Authority, Distrust, End, MAX_SKEW, PROVIDER, Trust};
 use crate::{pem, read, write};
 
 pub const READ_EVERY: Duration = Duration::from_millis(250);
 /// The time between the two readings that must agree.
 const SETTLE_FOR: Duration = Duration::from_millis(100);
+/// A longer gap in a thread's work was a pause of the process.
+pub const PAUSED_AFTER: Duration = Duration::from_millis(750);
+/// For one read of one file.
+const HANGS_AFTER: Duration = Duration::from_millis(400);
 /// Time to take up a certificate that has waited, and for callers to agree new keys, before the old one ends.
 const RENEW_BEFORE_END: Duration = Duration::from_secs(3);
-/// Room for a CRL of a million certificates.
-const MAX_FILE_BYTES: u64 = 64 << 20;
-
-/// Reads one file whole.
-pub type Read = fn(&Path) -> io::Result<Vec<u8>>;
 
 /// Where an endpoint's PEM files are.
 #[derive(Clone, Debug)]
@@ -42,18 +41,6 @@ pub struct Paths {
     pub ca: PathBuf,
     /// Their revocation lists.
     pub crl: Option<PathBuf>,
-}
-
-/// A file that cannot be used. It never quotes the file.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("cannot use the {what} file {}: {reason}", path.display())]
-pub struct FileError {
-    /// Which of the four it is.
-    pub what: &'static str,
-    /// Where it is.
-    pub path: PathBuf,
-    /// What is wrong.
-    pub reason: String,
 }
 
 /// Our own certificate and its key.
@@ -81,7 +68,7 @@ impl InUse {
 }
 
 pub struct Files {
-    read: Read,
+    reader: Reader,
     sources: Mutex<Sources>,
     in_use: RwLock<Arc<InUse>>,
     /// When the latest reading began that has been taken up.
@@ -96,62 +83,10 @@ struct Sources {
     chosen_for: (Option<SystemTime>, Option<SystemTime>, [bool; 2]),
 }
 
-/// One file, or two that only make sense together.
-struct Source<T> {
-    files: Vec<File>,
-    parse: fn(&[File]) -> Result<T, FileError>,
-    parsed: Result<T, FileError>,
-}
-
-/// A file as it was at one time.
-#[derive(Clone, PartialEq)]
-struct File {
-    what: &'static str,
-    path: PathBuf,
-    bytes: Result<Vec<u8>, String>,
-}
-
-impl File {
-    fn read(what: &'static str, path: &Path, read: Read) -> Self {
-        let bytes = match path.metadata() {
-            Ok(facts) if !facts.is_file() => Err("it is not a regular file".into()),
-            Ok(facts) if facts.len() > MAX_FILE_BYTES => Err(format!("it is over {MAX_FILE_BYTES} bytes")),
-            _ => read(path).map_err(|error| error.to_string()),
-        };
-        Self { what, path: path.into(), bytes }
-    }
-
-    fn parse<T>(&self, parse: impl FnOnce(&[u8]) -> Result<T, String>) -> Result<T, FileError> {
-        let parsed = self.bytes.as_deref().map_err(String::clone).and_then(parse);
-        parsed.map_err(|reason| FileError { what: self.what, path: self.path.clone(), reason })
-    }
-}
-
-impl<T> Source<T> {
-    fn new(files: Vec<File>, parse: fn(&[File]) -> Result<T, FileError>) -> Self {
-        Self { parsed: parse(&files), files, parse }
-    }
-
-    fn read(&self, read: Read) -> Vec<File> {
-        self.files.iter().map(|it| File::read(it.what, &it.path, read)).collect()
-    }
-
-    /// A new reading, if it differs from the last that has settled.
-    fn change(&self, read: Read) -> Option<Vec<File>> {
-        Some(self.read(read)).filter(|files| *files != self.files)
-    }
-
-    /// Takes up a `change` if the files are still so. Returns whether it did.
-    fn settle(&mut self, change: Option<Vec<File>>, read: Read) -> bool {
-        let Some(files) = change.filter(|files| *files == self.read(read)) else { return false };
-        *self = Self::new(files, self.parse);
-        true
-    }
-}
-
 impl Files {
-    pub fn open(paths: Paths, read: Read) -> Result<Self, FileError> {
-        let file = |what, path: &PathBuf| File::read(what, path, read);
+    pub fn open(paths: Paths, system: FileSystem) -> Result<Self, FileError> {
+        let reader = Reader::new(system);
+        let file = |what, path: &PathBuf| reader.read(what, path);
         let own = || vec![file("certificate", &paths.certificate), file("private key", &paths.private_key)];
         let mut sources = Sources {
             own: Source::new(own(), parse_own),
@@ -166,9 +101,9 @@ impl Files {
         }
         let (own, authorities) = (sources.own.parsed.clone()?, sources.authorities.parsed.clone()?);
         let trust = Trust::new(authorities, sources.crls.parsed.clone()?).into();
-        let in_use = sources.choose(&own, &trust, [false; 2]);
+        let in_use = sources.choose(&own, &trust, SystemTime::now(), [false; 2]);
         Ok(Self {
-            read,
+            reader,
             sources: sources.into(),
             in_use: Arc::new(in_use).into(),
             read_at: Instant::now().into(),
@@ -179,8 +114,21 @@ impl Files {
         read(&self.in_use).clone()
     }
 
-    pub fn read_at(&self) -> Instant {
-        *read(&self.read_at)
+    /// After a pause of the process, returns once a reading that began since then has been taken up. That may take seconds for a long
+    /// CRL. Only a file system that hangs is not waited for.
+    pub fn catch_up(&self) {
+        let (mut woke_at, mut looked_at) = (Instant::now(), Instant::now());
+        loop {
+            let now = Instant::now();
+            if now > std::mem::replace(&mut looked_at, now) + PAUSED_AFTER {
+                woke_at = now;
+            }
+            let hangs = self.reader.waits_since().is_some_and(|at| now > at.max(woke_at) + HANGS_AFTER);
+            if hangs || *read(&self.read_at) + READ_EVERY >= woke_at {
+                return;
+            }
+            std::thread::sleep(Duration::from_millis(5));
+        }
     }
 
     /// Reads them all, and takes up what has changed. An endpoint that has used only one end needs no certificate for the other.
@@ -193,19 +141,20 @@ impl Files {
     fn take_up_changes(&self, ends_used: [bool; 2]) {
         let mut sources = self.sources.lock().unwrap_or_else(PoisonError::into_inner);
         let Sources { own, authorities, crls, .. } = &mut *sources;
-        let changes = [own.change(self.read), authorities.change(self.read), crls.change(self.read)];
+        let changes = [own.change(&self.reader), authorities.change(&self.reader), crls.change(&self.reader)];
         if changes.iter().any(Option::is_some) {
             std::thread::sleep(SETTLE_FOR);
         }
         let [of_own, of_authorities, of_crls] = changes;
-        let has_changed = own.settle(of_own, self.read)
-            | authorities.settle(of_authorities, self.read)
-            | crls.settle(of_crls, self.read);
-        if !has_changed && !sources.is_outdated(ends_used) {
+        let has_changed = own.settle(of_own, &self.reader)
+            | authorities.settle(of_authorities, &self.reader)
+            | crls.settle(of_crls, &self.reader);
+        let now = SystemTime::now();
+        if !has_changed && !sources.is_outdated(now, ends_used) {
             return;
         }
         let old = self.in_use();
-        let new = sources.choose(&old.own, &old.trust, ends_used);
+        let new = sources.choose(&old.own, &old.trust, now, ends_used);
         for warning in new.warnings().filter(|it| old.warnings().all(|earlier| earlier != *it)) {
             tracing::warn!("{warning}");
         }
@@ -218,8 +167,13 @@ impl Files {
 
 impl Sources {
     /// The newest versions that may follow our certificate `old_own` and `old_trust`.
-    fn choose(&mut self, old_own: &Arc<Own>, old_trust: &Arc<Trust>, ends_used: [bool; 2]) -> InUse {
-        let now = SystemTime::now();
+    fn choose(
+        &mut self,
+        old_own: &Arc<Own>,
+        old_trust: &Arc<Trust>,
+        now: SystemTime,
+        ends_used: [bool; 2],
+    ) -> InUse {
         let new_own = self.own.parsed.as_ref().unwrap_or(old_own);
         let listed = self.authorities.parsed.as_ref().unwrap_or(&old_trust.authorities);
         let crls = self.crls.parsed.as_ref().unwrap_or(&old_trust.crls);
@@ -281,8 +235,8 @@ impl Sources {
     }
 
     /// Whether the latest choice may be another by now, though no file has changed. The clock may also have been set back.
-    fn is_outdated(&self, ends_used: [bool; 2]) -> bool {
-        let (now, (from, until, ends)) = (SystemTime::now(), self.chosen_for);
+    fn is_outdated(&self, now: SystemTime, ends_used: [bool; 2]) -> bool {
+        let (from, until, ends) = self.chosen_for;
         from.is_some_and(|at| now < at) || until.is_some_and(|at| now >= at) || ends != ends_used
     }
 }
@@ -363,3 +317,7 @@ fn parse_authorities(files: &[File]) -> Result<Vec<Authority>, FileError> {
 fn parse_crls(files: &[File]) -> Result<Arc<Crls>, FileError> {
     Ok(files.first().map(|file| file.parse(Crls::new)).transpose()?.unwrap_or_default())
 }
+
+#[cfg(test)]
+#[path = "files_tests.rs"]
+pub mod tests;

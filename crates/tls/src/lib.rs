@@ -8,7 +8,7 @@
 //!
 //! | Module | Owns |
 //! |---|---|
-//! | `pem`, `files` | Reading the files, and which version of each is in use |
+//! | `pem`, `source`, `files` | Reading the files, and which version of each is in use |
 //! | `certificate`, `signature`, `der` | What one certificate says, and who has signed it |
 //! | `trust`, `constraints`, `revocations` | Whether a chain is accepted |
 //! | `demands` | What a call asks of its server's certificate |
@@ -29,6 +29,7 @@ mod pem;
 mod revocations;
 mod servers;
 mod signature;
+mod source;
 mod tasks;
 mod trust;
 mod verifier;
@@ -44,9 +45,10 @@ use lanebreak_proto::{Credential, KeyId, PairKeys, Refusal, RoleId};
 use self::callers::Callers;
 pub use self::demands::{BadIdentity, check_identity};
 use self::demands::{Demand, Demands};
-pub use self::files::{FileError, Paths, Read};
+pub use self::files::Paths;
 use self::files::{Files, InUse};
 use self::servers::Servers;
+pub use self::source::{FileError, FileSystem};
 pub use self::tasks::{Host, Threads};
 
 /// One endpoint's certificates and pair keys.
@@ -76,9 +78,13 @@ pub struct Summary {
 
 impl Tls {
     /// Reads the files. Calls with no demand of their own ask for `server_identity`, if there is one.
-    pub fn new(paths: Paths, read: Read, server_identity: Option<&str>) -> Result<Arc<Self>, FileError> {
+    pub fn new(
+        paths: Paths,
+        system: FileSystem,
+        server_identity: Option<&str>,
+    ) -> Result<Arc<Self>, FileError> {
         Ok(Arc::new(Self {
-            files: Files::open(paths, read)?,
+            files: Files::open(paths, system)?,
             demands: Demands::new(server_identity.map_or(Demand::Any, Demand::of)),
             servers: Servers::default(),
             callers: Callers::default(),

@@ -45,7 +45,10 @@ async fn serve(
     stream.peek(&mut purpose).await.map_err(Failure::BrokenOff)?;
     match (purpose, carrier) {
         ([FOR_A_PAIR_KEY], _) => {
-            let keep = |key, caller| tls.callers.add(key, caller, |id| host.has_shared_key(id));
+            let from = stream.peer_addr().map_err(Failure::BrokenOff)?.ip();
+            let trust = || tls.files.in_use().trust.clone();
+            let keep =
+                |key, caller| tls.callers.add(key, (caller, from), |id| host.has_shared_key(id), trust);
             exchange::serve(&tls.files.in_use(), stream, keep)
                 .await
                 .inspect(|()| tls.count(End::Server, false))

@@ -169,3 +169,7 @@ fn extensions(mut der: &[u8]) -> Option<Vec<X509Extension<'_>>> {
     let all = Item::all_in(Item::take(&mut der)?.contents)?;
     all.iter().map(|it| Some(X509Extension::from_der(it.whole).ok()?.1)).collect()
 }
+
+#[cfg(test)]
+#[path = "revocations_tests.rs"]
+mod tests;

@@ -174,7 +174,13 @@ impl Servers {
         };
         let refusal = pair.as_ref().err().filter(is_news).map(Failure::to_string);
         (server.wish, server.latest) = (None, Some((now, refusal)));
-        server.pair = pair.ok().or(server.pair.take());
+        // Calls that demand another name ask again and again. If they find the same server, the other calls keep their key and their
+        // sessions, and the server sees that the new key is spare.
+        let is_same = |new: &Pair, old: &Pair| {
+            now < old.renew_at && old.shown.ptr_eq(&new.shown) && old.server.chain == new.server.chain
+        };
+        let pair = pair.ok().filter(|new| !server.pair.as_ref().is_some_and(|old| is_same(new, old)));
+        server.pair = pair.or(server.pair.take());
     }
 
     /// Drops the keys that have ended or that `files` do not accept, and wishes for those that are due.

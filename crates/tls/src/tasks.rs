@@ -13,16 +13,12 @@ use tokio::time::{sleep_until, timeout};
 
 use crate::Tls;
 use crate::exchange::{self, Failure};
-use crate::files::READ_EVERY;
+use crate::files::{PAUSED_AFTER, READ_EVERY};
 use crate::listener::listen;
 use crate::servers::Wish;
 use crate::trust::{End, PROVIDER};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
-/// A longer gap between two reviews was a pause of the process.
-const PAUSED_AFTER: Duration = Duration::from_millis(750);
-/// After one, a review waits so long for the files to be read. Calls wait for the review, for 450 ms at most.
-const MAX_WAIT_FOR_FILES: Duration = Duration::from_millis(400);
 /// Handshakes have a thread for each core, up to these. With half as many, a restart under 19,200 callers failed calls.
 const MAX_WORKERS: usize = 8;
 /// The most connections that are made at once for calls that wait, and for renewals.
@@ -43,6 +39,9 @@ pub trait Host: Send + Sync {
 
     /// Every key that should have gone by that time has. While this is overdue, callers' calls should wait.
     fn on_reviewed(&self, as_of: Instant);
+
+    /// The process has been paused. Callers' calls must wait for the next [`Self::on_reviewed`], however long that takes.
+    fn on_catching_up(&self);
 
     /// Whether a hello with this id would be taken for a shared key's.
     fn has_shared_key(&self, id: u32) -> bool;
@@ -101,17 +100,17 @@ impl Tls {
         let mut reviewed_at = Instant::now();
         host.on_reviewed(reviewed_at);
         let review = move |host: &dyn Host| {
-            let now = Instant::now();
-            let was_paused = now > std::mem::replace(&mut reviewed_at, now) + PAUSED_AFTER;
-            while was_paused && tls.files.read_at() + READ_EVERY < now && now.elapsed() < MAX_WAIT_FOR_FILES {
-                thread::sleep(Duration::from_millis(5));
+            if reviewed_at.elapsed() > PAUSED_AFTER {
+                host.on_catching_up();
+                tls.files.catch_up();
             }
+            reviewed_at = Instant::now();
             let files = tls.files.in_use();
             tls.servers.review(&files);
             if tls.callers.review(&files.trust) {
                 host.on_keys_gone();
             }
-            host.on_reviewed(now);
+            host.on_reviewed(reviewed_at);
         };
         let (keeps_reviewing, thread) =
             repeat("lb-tls-review", REVIEW_EVERY, host, review, move || runtime.join())?;
@@ -182,6 +181,10 @@ async fn dial(tls: &Tls, local: IpAddr, wish: Wish, turns: &[Semaphore; 2], host
     let (files, peer) = (tls.files.in_use(), wish.peer);
     let outcome = timeout(DIAL_WITHIN, exchange::call(&files, local, peer)).await;
     let outcome = outcome.unwrap_or_else(|_| Err(Failure::BrokenOff(io::ErrorKind::TimedOut.into())));
+    // The files may have changed during the handshake.
+    let outcome = outcome.and_then(|agreed| {
+        tls.files.in_use().trust.check_again(&agreed.server).map(|()| agreed).map_err(Failure::Theirs)
+    });
     let has_key =
         outcome.as_ref().inspect_err(|failure| tracing::debug!(%peer, "TLS has failed: {failure}")).is_ok();
     tls.count(End::Caller, !has_key);

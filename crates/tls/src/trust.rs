@@ -364,4 +364,8 @@ fn distrust_of(error: webpki::Error, end: End) -> Distrust {
 
 #[cfg(test)]
 #[path = "trust_tests.rs"]
-mod tests;
+pub mod tests;
+
+#[cfg(test)]
+#[path = "trust_openssl_tests.rs"]
+mod openssl_tests;

@@ -18,6 +18,7 @@ const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// A root or an intermediate CA.
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
+    parameters: CertificateParams,
     /// The certificate of its root.
     pub root: String,
     /// The intermediate certificates, from its own up.
@@ -68,6 +69,11 @@ impl Authority {
         Self::below(None, name, |_| ())
     }
 
+    /// One with whatever `change` makes of it.
+    pub fn root_with(name: &str, change: impl FnOnce(&mut CertificateParams)) -> Self {
+        Self::below(None, name, change)
+    }
+
     /// A CA that this one has certified.
     pub fn intermediate(&self, name: &str) -> Self {
         self.intermediate_with(name, |_| ())
@@ -80,8 +86,8 @@ impl Authority {
 
     fn below(above: Option<&Self>, name: &str, change: impl FnOnce(&mut CertificateParams)) -> Self {
         let (mut parameters, key) = (parameters(name), new_key());
-        change(&mut parameters);
         parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        change(&mut parameters);
         let (root, chain) = match above {
             None => (parameters.self_signed(&key).unwrap().pem(), String::new()),
             Some(above) => {
@@ -90,10 +96,34 @@ impl Authority {
         };
         Self {
             serial: parameters.serial_number.clone().unwrap(),
-            issuer: Issuer::new(parameters, key),
+            issuer: Issuer::new(parameters.clone(), key),
+            parameters,
             root,
             chain,
         }
+    }
+
+    /// Its own certificate.
+    pub fn certificate(&self) -> String {
+        self.chain.split_inclusive("-----END CERTIFICATE-----\n").next().unwrap_or(&self.root).into()
+    }
+
+    /// Another certificate for its name and key, from the CA `above` or from itself.
+    pub fn certified_again(
+        &self,
+        above: Option<&Self>,
+        change: impl FnOnce(&mut CertificateParams),
+    ) -> String {
+        let mut again = self.parameters.clone();
+        again.serial_number = parameters("").serial_number;
+        change(&mut again);
+        again.signed_by(self.issuer.key(), &above.unwrap_or(self).issuer).unwrap().pem()
+    }
+
+    /// These URIs and DNS names, as a certificate's parameters have them.
+    pub fn alternative_names(names: &[&str]) -> Vec<SanType> {
+        let kind = |name: &str| if name.contains("://") { SanType::URI } else { SanType::DnsName };
+        names.iter().map(|&name| kind(name)(name.try_into().unwrap())).collect()
     }
 
     /// A certificate for these URIs and DNS names, which lasts for a day.
@@ -109,9 +139,7 @@ impl Authority {
     /// One with whatever `change` makes of it.
     pub fn issue_with(&self, names: &[&str], change: impl FnOnce(&mut CertificateParams)) -> Issued {
         let (mut parameters, key) = (parameters("an endpoint"), new_key());
-        let kind = |name: &str| if name.contains("://") { SanType::URI } else { SanType::DnsName };
-        parameters.subject_alt_names =
-            names.iter().map(|&name| kind(name)(name.try_into().unwrap())).collect();
+        parameters.subject_alt_names = Self::alternative_names(names);
         change(&mut parameters);
         Issued {
             certificate: parameters.signed_by(&key, &self.issuer).unwrap().pem() + &self.chain,

@@ -16,15 +16,28 @@ pub fn lasting_path(path: &Path) -> io::Result<PathBuf> {
     Ok(whole)
 }
 
-/// Reads a file that is followed. An NFS client remembers where a name leads for up to a minute, unless it learns that the folder
-/// has changed. So the server is first asked about each folder on the way.
+/// Reads a file that is followed.
 pub fn read_afresh(path: &Path) -> io::Result<Vec<u8>> {
+    refresh_folders(path);
+    lanebreak_udp::read_without_descriptors(path).map(from_utf16)
+}
+
+/// The metadata of a file that is followed.
+#[cfg(feature = "tls")]
+pub fn metadata_afresh(path: &Path) -> io::Result<std::fs::Metadata> {
+    refresh_folders(path);
+    statx(CWD, path, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS)?;
+    path.metadata()
+}
+
+/// An NFS client remembers where a name leads for up to a minute, unless it learns that the folder has changed. So this asks the
+/// server about each folder on the way.
+fn refresh_folders(path: &Path) {
     let real = path.canonicalize().ok().filter(|real| real != path);
     for folder in real.as_deref().into_iter().chain([path]).flat_map(folders_on_its_mount) {
         // If this fails, the read tells why.
         _ = statx(CWD, folder, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS);
     }
-    lanebreak_udp::read_without_descriptors(path).map(from_utf16)
 }
 
 /// The folders above `path` on its own file system. The server of one that it is only mounted on may be down.

@@ -1,13 +1,13 @@
 //! An endpoint's certificate: its settings, and its ties to the lanes. `lanebreak-tls` does the rest.
 
+use std::env;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::{Instant, SystemTime};
-use std::{env, io};
 
 use lanebreak_proto::{Key, Keys, SharedKeys};
-use lanebreak_tls::{Host, Paths, Summary, Tls, check_identity};
+use lanebreak_tls::{FileSystem, Host, Paths, Summary, Tls, check_identity};
 
 use crate::base::key_paths;
 use crate::base::paths;
@@ -124,7 +124,7 @@ impl Given {
         given.server_identity.as_deref().map(check).transpose()?;
         let [certificate, private_key, ca] = [certificate, private_key, ca].map(lasting);
         let paths = Paths { certificate, private_key, ca, crl: given.crl.as_ref().map(lasting) };
-        let tls = Tls::new(paths, read, given.server_identity.as_deref());
+        let tls = Tls::new(paths, FILE_SYSTEM, given.server_identity.as_deref());
         let tls =
             tls.map_err(|it| BindError::CertificateFile { what: it.what, path: it.path, reason: it.reason })?;
         Ok(Some(Prepared { tls, shared_keys, has_demand: given.server_identity.is_some() }))
@@ -153,10 +153,15 @@ fn check(identity: &str) -> Result<(), BindError> {
         .map_err(|error| BindError::Setting(format!("cannot demand {identity:?} of a server: {error}")))
 }
 
+const FILE_SYSTEM: FileSystem = FileSystem {
+    read: |path| paths::read_afresh(noted(path)),
+    metadata: |path| paths::metadata_afresh(noted(path)),
+};
+
 /// A file server neither serves nor replaces these files, as it does not a key file.
-fn read(path: &Path) -> io::Result<Vec<u8>> {
+fn noted(path: &Path) -> &Path {
     key_paths::note(path);
-    paths::read_afresh(path)
+    path
 }
 
 /// A certificate whose endpoint has yet to start.
@@ -225,6 +230,10 @@ impl Host for Ties {
         if let Some(lanes) = self.lanes.upgrade() {
             lanes.keyring.trust_freshness.confirm(lanes.clock.time(as_of));
         }
+    }
+
+    fn on_catching_up(&self) {
+        self.lanes.upgrade().inspect(|lanes| lanes.keyring.trust_freshness.hold());
     }
 
     fn has_shared_key(&self, id: u32) -> bool {

@@ -20,7 +20,8 @@ pub(crate) struct Certified {
 impl Certified {
     #[cfg_attr(not(feature = "admin"), expect(dead_code))]
     pub fn readiness(&self) -> Result<(), Unready> {
-        let is_useless = self.shared_keys == SharedKeys::Refuse && SystemTime::now() >= self.tls.expires_at();
+        // From the second stage of a move on, callers come with certificates.
+        let is_useless = self.shared_keys != SharedKeys::Call && SystemTime::now() >= self.tls.expires_at();
         if is_useless { Err(Unready::CertificateExpired) } else { Ok(()) }
     }
 }

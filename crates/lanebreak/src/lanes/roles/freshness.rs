@@ -4,7 +4,7 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
-use std::sync::{Condvar, Mutex, PoisonError};
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use lanebreak_proto::Time;
@@ -21,21 +21,31 @@ const MAX_WAIT: Duration = Duration::from_millis(450);
 pub(crate) struct Freshness {
     clock: Clock,
     until: AtomicU64,
-    renewing: Mutex<()>,
+    /// The next confirmation is sure to come, so [`MAX_WAIT`] does not apply.
+    is_held: Mutex<bool>,
     renewed: Condvar,
 }
 
 impl Freshness {
     /// That of keys which come from no file.
     pub fn new(clock: Clock) -> Self {
-        Self { clock, until: Time::NEVER.0.into(), renewing: Mutex::default(), renewed: Condvar::new() }
+        Self { clock, until: Time::NEVER.0.into(), is_held: Mutex::default(), renewed: Condvar::new() }
     }
 
     /// No key is in use that had left the file by `read_at`.
     pub fn confirm(&self, read_at: Time) {
-        let _renewing = self.renewing.lock();
+        let mut is_held = self.is_held();
+        *is_held = false;
         self.until.store((read_at + FRESH_FOR).0, Release);
         self.renewed.notify_all();
+    }
+
+    /// Has calls that find the keys stale wait for the next [`Self::confirm`], however late that is.
+    #[cfg(feature = "tls")]
+    pub fn hold(&self) {
+        *self.is_held() = true;
+        // A call may have given up on it already.
+        _ = self.until.compare_exchange(Time::NEVER.0, 0, Release, Acquire);
     }
 
     /// The file has been slow for so long, which does not count.
@@ -58,12 +68,22 @@ impl Freshness {
             let until = Time(self.until.load(Acquire));
             until != Time::NEVER && self.clock.now() >= until
         };
-        if is_stale() {
-            let renewing = self.renewing.lock().unwrap_or_else(PoisonError::into_inner);
-            let _renewing = self.renewed.wait_timeout_while(renewing, MAX_WAIT, |()| is_stale());
-            if is_stale() {
+        if !is_stale() {
+            return;
+        }
+        let mut is_held = self.is_held();
+        while is_stale() {
+            (is_held, _) = self
+                .renewed
+                .wait_timeout_while(is_held, MAX_WAIT, |_| is_stale())
+                .unwrap_or_else(PoisonError::into_inner);
+            if is_stale() && !*is_held {
                 self.until.store(Time::NEVER.0, Release);
             }
         }
+    }
+
+    fn is_held(&self) -> MutexGuard<'_, bool> {
+        self.is_held.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
