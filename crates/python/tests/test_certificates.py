@@ -187,26 +187,91 @@ def test_the_guide_works_as_written(tmp_path, monkeypatch):
     subprocess.run(
         ["bash", "-euc", f"trap 'kill %1 2>&- || true; wait' EXIT\n{script}"], check=True, timeout=60
     )
-    run_python(f"import lanebreak\n{program}")
+    run_python(program)
+
+
+MANIFESTS = list(yaml.safe_load_all((ROOT / "deploy/certificates.yaml").read_text()))
+POD = yaml.safe_load((ROOT / "deploy/certificates.patch.yaml").read_text())["spec"]["template"]["spec"]
+
+
+def issue_as_cert_manager(ca, name, secret):
+    """Writes the Secret of one of the manifests' Certificates. Its `ca.crt` has only the issuing CA."""
+    (spec,) = (it["spec"] for it in MANIFESTS if it["spec"].get("secretName") == name)
+    names = [f"DNS:{it}" for it in spec.get("dnsNames", [])] + [f"URI:{it}" for it in spec.get("uris", [])]
+    secret.mkdir(exist_ok=True)
+    ca.run(
+        f"openssl req {NEW_KEY} -subj /CN=it -addext 'subjectAltName={','.join(names)}' -keyout {secret}/tls.key |"
+        f"openssl x509 -req -CA ca.crt -CAkey ca.key -copy_extensions copy -out {secret}/tls.crt; cp ca.crt {secret}"
+    )
+
+
+class Deployment:
+    """The patch's container as a plain process, with a folder for each of its volumes."""
+
+    def __init__(self, ca, start):
+        self.ca, self.secret, self.bundle = ca, ca.folder / "secret", ca.folder / "bundle/ca.crt"
+        (container,) = POD["containers"]
+        (self.secret_name,) = (it["secret"]["secretName"] for it in POD["volumes"] if "secret" in it)
+        issue_as_cert_manager(ca, self.secret_name, self.secret)
+        self.bundle.parent.mkdir()
+        self.bundle.write_text((ca.folder / "ca.crt").read_text())
+        arguments = [
+            it.replace("/etc/lanebreak/", f"{self.secret}/")
+            for it in container["args"]
+            if "0.0.0.0" not in it
+        ]
+        config_maps = [it["name"] for it in POD["volumes"] if "configMap" in it]
+        for mount in (it for it in container.get("volumeMounts", []) if it["name"] in config_maps):
+            arguments = [it.replace(mount["mountPath"], str(self.bundle.parent)) for it in arguments]
+        self.address = start(BINARY, *arguments).address
+
+    def files_of(self, client, ca=None):
+        secret = self.ca.folder / client
+        issue_as_cert_manager(ca or self.ca, f"lanebreak-{client}-tls", secret)
+        return {"certificate": secret / "tls.crt", "private_key": secret / "tls.key", "ca": self.bundle}
+
+    def cache_for(self, client, ca=None):
+        return lanebreak.Cache([self.address], timeout=2, **self.files_of(client, ca))
 
 
 def test_the_manifests_cache_keeps_its_rules(ca, start):
-    (_, policy), (patch,) = (
-        yaml.safe_load_all((ROOT / "deploy" / name).read_text())
-        for name in ["certificates.yaml", "certificates.patch.yaml"]
-    )
+    (policy,) = (it for it in MANIFESTS if it["kind"] == "NetworkPolicy")
     assert kubernetes_validate.validate(policy, "1.33", strict=True) == "1.33"
-    (container,) = patch["spec"]["template"]["spec"]["containers"]
-    arguments = [
-        it.replace("/etc/lanebreak", str(ca.folder)) for it in container["args"] if "0.0.0.0" not in it
-    ]
-    ca.issue("tls")
-    address = start(BINARY, *arguments).address
-    with lanebreak.Cache([address], timeout=2, **ca.issue("spiffe://cluster.local/engine")) as engine:
+    deployment = Deployment(ca, start)
+    with deployment.cache_for("engine") as engine:
         assert engine.set(["page"], [b"value"]) == [True]
-    with lanebreak.Cache([address], timeout=2, **ca.issue("spiffe://cluster.local/router")) as router:
+    with deployment.cache_for("router") as router:
         assert not router.clear()
         assert router.exists(["page"]) == [True]
+    with deployment.cache_for("operator") as operator:
+        assert operator.stats()
+        assert operator.clear()
+
+
+def test_the_manifests_cache_passes_for_each_name_by_which_kubernetes_finds_it(ca, start):
+    deployment = Deployment(ca, start)
+    domains = ["", ".default", ".default.svc", ".default.svc.cluster.local"]
+    ping = ["ping", deployment.address, "--count=1", *flags(deployment.files_of("operator"))]
+    for host in ["lanebreak-cache", "lanebreak-cache-3.lanebreak-cache"]:
+        for domain in domains:
+            # A call by that name makes the same demand.
+            code, said = command(*ping, f"--server-identity={host}{domain}")
+            assert code == 0, said
+    assert command(*ping, "--server-identity=another.default")[0] != 0
+
+
+def test_the_manifests_ca_can_be_replaced_while_a_client_has_the_old_ones_certificate(ca, start, tmp_path):
+    (tmp_path / "new").mkdir()
+    deployment, new = Deployment(ca, start), Authority(tmp_path / "new")
+    with deployment.bundle.open("a") as bundle:
+        bundle.write((new.folder / "ca.crt").read_text())
+    issue_as_cert_manager(new, deployment.secret_name, deployment.secret)
+    knows_only_the_new = {**deployment.files_of("router", new), "ca": new.folder / "ca.crt"}
+    deadline = time.monotonic() + 30
+    while command("ping", deployment.address, "--count=1", *flags(knows_only_the_new))[0] != 0:
+        assert time.monotonic() < deadline, "the cache has not taken up its new certificate"
+    with deployment.cache_for("engine") as engine:
+        assert engine.set(["page"], [b"value"]) == [True]
 
 
 def test_a_server_that_wakes_from_a_pause_runs_no_call_of_a_caller_that_was_shut_out_meanwhile(

@@ -1,9 +1,12 @@
+use std::io::Write;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
 use lanebreak_test_support::certificates::rcgen::ExtendedKeyUsagePurpose::ServerAuth;
 use lanebreak_test_support::certificates::{Authority, Folder, Issued};
+
+use lanebreak_test_support::expect_failure;
 
 use super::*;
 
@@ -62,6 +65,20 @@ fn a_removed_root_above_our_own_ca_admits_nobody_and_still_revokes() {
     folder.write("ca.crl", root.crl(&[&ours.serial]));
     files.follow(NO_END);
     assert!(verdict(&files, &ours.issue(&["peer"])).is_err());
+}
+
+#[test]
+fn a_ca_file_whose_writer_rests_between_two_cas_shuts_out_neither() {
+    let [first, second] = ["first", "second"].map(Authority::new);
+    let folder = first.folder_for("server");
+    folder.write("ca.crt", first.root.clone() + &second.root);
+    let files = open(&folder);
+    let mut writer = std::fs::File::create(folder.path("ca.crt")).unwrap();
+    writer.write_all(first.root.as_bytes()).unwrap();
+    files.follow(NO_END);
+    expect_failure("bug-a-ca-file-that-rests-half-written-ends-calls", "UnknownIssuer", || {
+        verdict(&files, &second.issue(&["peer"])).unwrap();
+    });
 }
 
 #[test]

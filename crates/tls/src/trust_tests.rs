@@ -3,6 +3,8 @@ use lanebreak_test_support::certificates::rcgen::{
 };
 use lanebreak_test_support::certificates::{Authority, Issued, uri_constraint};
 
+use lanebreak_test_support::expect_failure;
+
 use super::*;
 use crate::pem;
 
@@ -87,6 +89,23 @@ fn the_cas_above_a_listed_intermediate_count_for_new_peers_and_for_accepted_ones
 
     let expired = root.certified_again(None, |it| it.not_after = (SystemTime::now() - HOUR).into());
     assert_eq!(verdict(&trust(&[&listed, &expired], &[]), &peer), Err(Distrust::Expired));
+}
+
+#[test]
+fn a_peer_cannot_hide_a_revoked_ca_that_lies_between_two_listed_ones() {
+    let root = Authority::new("root");
+    let policy = root.intermediate("policy");
+    let issuing = policy.intermediate("issuing");
+    let (mut peer, crl) = (issuing.issue(&[WORKER]), root.crl(&[&policy.serial]));
+    peer.certificate = peer.certificate.replace(&policy.certificate(), "");
+    let with_no_gap = trust(&[&issuing.certificate(), &policy.certificate(), &root.root], &[&crl]);
+    assert_eq!(verdict(&with_no_gap, &peer), Err(Distrust::Revoked));
+    expect_failure("bug-a-peer-can-hide-a-ca-that-the-ca-file-skips", "it is let in", || {
+        assert!(
+            verdict(&trust(&[&issuing.certificate(), &root.root], &[&crl]), &peer).is_err(),
+            "it is let in"
+        );
+    });
 }
 
 #[test]

@@ -154,17 +154,31 @@ fn a_quiet_pair_keeps_its_key_and_its_session() {
     assert_eq!((agreed(&pair.client), pair.server.stats().counters.sessions_opened), (1, 1));
 }
 
+fn admin_page(server: &Endpoint, page: &str) -> String {
+    let (mut stream, mut response) =
+        (TcpStream::connect(server.admin_address().unwrap()).unwrap(), String::new());
+    stream.write_all(format!("GET {page} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
+    stream.read_to_string(&mut response).map(|_| response).unwrap()
+}
+
+#[test]
+fn an_expired_certificate_makes_a_server_unready_from_the_second_stage_of_a_move() {
+    use lanebreak::{Key, SharedKeys};
+    let ca = Authority::new("root");
+    let files = ca.folder(&ca.issue_until(&[TRAINER], SystemTime::now() - Duration::from_secs(60)));
+    for (stage, status) in [(SharedKeys::Call, " 200 "), (SharedKeys::Accept, " 503 ")] {
+        let builder = builder(&files).keys(Key::generate()).shared_keys(stage);
+        let server = builder.admin(([127, 0, 0, 1], 0).into()).bind("127.0.0.1:0").unwrap();
+        assert!(admin_page(&server, "/readyz").contains(status), "{stage:?}");
+    }
+}
+
 #[test]
 fn the_admin_port_has_the_guides_metrics_and_is_unready_while_the_certificate_has_expired() {
     let ca = Authority::new("root");
     let files = ca.folder(&ca.issue_until(&[TRAINER], SystemTime::now() - Duration::from_secs(60)));
     let server = builder(&files).admin(([127, 0, 0, 1], 0).into()).bind("127.0.0.1:0").unwrap();
-    let get = |page: &str| {
-        let (mut stream, mut response) =
-            (TcpStream::connect(server.admin_address().unwrap()).unwrap(), String::new());
-        stream.write_all(format!("GET {page} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
-        stream.read_to_string(&mut response).map(|_| response).unwrap()
-    };
+    let get = |page| admin_page(&server, page);
     let (metrics, guide) = (get("/metrics"), include_str!("../../../../docs/certificates.md"));
     for name in guide.split('`').filter(|word| word.starts_with("lanebreak_")) {
         assert!(metrics.contains(&format!("# TYPE {name} ")), "{name}");

@@ -2,6 +2,8 @@
 
 use lanebreak::{Key, Keys, Service, SharedKeys};
 
+use lanebreak_test_support::expect_failure;
+
 use super::*;
 
 #[test]
@@ -19,6 +21,18 @@ fn each_stage_of_a_move_works_with_the_next_in_both_directions() {
     assert_eq!(who(&stages[2], &stages[1]).unwrap(), WORKER);
     stages[3].set_keys(key);
     assert_eq!(who(&stages[0], &stages[3]).unwrap_err().failure, Failure::NotExecuted(Refusal::KeyMismatch));
+}
+
+#[test]
+fn a_caller_that_names_its_key_with_call_as_works_with_the_next_stage() {
+    let files = Authority::new("root").folder_for(WORKER);
+    let keys = Keys::named([("weights", Key::generate())]).unwrap();
+    let second = builder(&files).keys(keys).shared_keys(SharedKeys::Accept).bind("127.0.0.1:0").unwrap();
+    let third = endpoint(&files);
+    let _guard = second.call_as("weights", [third.address()]).unwrap();
+    expect_failure("bug-call-as-fails-in-the-last-stage-of-a-move", "KeyMismatch", || {
+        assert_eq!(who(&second, &third).map_err(|it| it.failure), Ok(WORKER.into()));
+    });
 }
 
 #[test]

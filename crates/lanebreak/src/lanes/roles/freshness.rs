@@ -87,3 +87,7 @@ impl Freshness {
         self.is_held.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
+
+#[cfg(all(test, feature = "tls"))]
+#[path = "freshness_tests.rs"]
+mod tests;
