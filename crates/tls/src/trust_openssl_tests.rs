@@ -38,7 +38,10 @@ struct Ca {
 
 impl Ca {
     fn issuer(&self) -> Issuer<'static, &KeyPair> {
-        Issuer::new(self.parameters.clone(), &self.key)
+        // rcgen would refuse to sign what the key usage forbids.
+        let mut parameters = self.parameters.clone();
+        parameters.key_usages.clear();
+        Issuer::new(parameters, &self.key)
     }
 }
 
@@ -138,8 +141,11 @@ impl Hierarchy {
             _ => IsCa::Ca(BasicConstraints::Unconstrained),
         };
         parameters.key_usages = match self.rng.u8(..100) {
-            0..3 => vec![KeyUsagePurpose::DigitalSignature, KeyUsagePurpose::CrlSign],
+            // With `cRLSign`, one that is no CA would be a signer for a sibling of its name. We would count both
+            // their CRLs, and OpenSSL reads only one. `crl_file` makes signers.
+            0..3 => vec![KeyUsagePurpose::DigitalSignature],
             3..30 => Vec::new(),
+            _ if parameters.is_ca == IsCa::ExplicitNoCa => vec![KeyUsagePurpose::KeyCertSign],
             _ => vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign],
         };
         let (is_permitted, domain) =
