@@ -44,11 +44,15 @@ fn keys_that_were_never_used_make_room_before_any_other() {
     let (ca, callers) =
         (certificates::Authority::new("root"), Callers { max_bytes: 200 * KEY_BYTES, ..Callers::default() });
     let (trust, worker) = (trust_in(&ca, &ca.crl(&[])), ca.issue(&["worker"]));
-    let kept = Vec::from_iter((0..40).map(|_| add(&callers, &trust, &worker).id));
+    let add_aged = |age| {
+        let id = add(&callers, &trust, &worker).id;
+        Arc::get_mut(write(&callers.table).by_id.get_mut(&id).unwrap()).unwrap().added_at -= age;
+        id
+    };
+    let kept = Vec::from_iter((0..40).map(|_| add_aged(2 * USED_WITHIN)));
     for _ in 0..300 {
         assert!(kept.iter().all(|&id| callers.find(id).is_some()) && callers.len() <= 100);
-        let id = add(&callers, &trust, &worker).id;
-        Arc::get_mut(write(&callers.table).by_id.get_mut(&id).unwrap()).unwrap().added_at -= USED_WITHIN;
+        add_aged(USED_WITHIN);
     }
 }
 
