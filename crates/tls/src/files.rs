@@ -25,6 +25,8 @@ pub const READ_EVERY: Duration = Duration::from_millis(250);
 const SETTLE_FOR: Duration = Duration::from_millis(100);
 /// A longer gap in a thread's work was a pause of the process.
 pub const PAUSED_AFTER: Duration = Duration::from_millis(750);
+/// Calls go on for a second after the last review, and a change may be [`READ_EVERY`] old when it is read. A revocation has two seconds.
+const OVERDUE_AFTER: Duration = Duration::from_millis(500);
 /// For one read of one file.
 const HANGS_AFTER: Duration = Duration::from_millis(400);
 /// Time to take up a certificate that has waited, and for callers to agree new keys, before the old one ends.
@@ -73,6 +75,8 @@ pub struct Files {
     in_use: RwLock<Arc<InUse>>,
     /// When the latest reading began that has been taken up.
     read_at: RwLock<Instant>,
+    /// The same for a reading that has found a change, until that is in use.
+    changing_since: RwLock<Option<Instant>>,
 }
 
 struct Sources {
@@ -107,6 +111,7 @@ impl Files {
             sources: sources.into(),
             in_use: Arc::new(in_use).into(),
             read_at: Instant::now().into(),
+            changing_since: RwLock::default(),
         })
     }
 
@@ -114,17 +119,22 @@ impl Files {
         read(&self.in_use).clone()
     }
 
-    /// After a pause of the process, returns once a reading that began since then has been taken up. That may take seconds for a long
-    /// CRL. Only a file system that hangs is not waited for.
-    pub fn catch_up(&self) {
+    /// When the reading began that found a change, if that has been in work for so long that a revocation in it could count too late.
+    pub fn overdue_change(&self) -> Option<Instant> {
+        read(&self.changing_since).filter(|since| since.elapsed() > OVERDUE_AFTER)
+    }
+
+    /// Returns once a reading has been taken up that began `since` then, and since any later pause of the process. That may take seconds
+    /// for a long CRL. Only a file system that hangs is not waited for.
+    pub fn catch_up(&self, mut since: Instant) {
         let (mut woke_at, mut looked_at) = (Instant::now(), Instant::now());
         loop {
             let now = Instant::now();
             if now > std::mem::replace(&mut looked_at, now) + PAUSED_AFTER {
-                woke_at = now;
+                (since, woke_at) = (now, now);
             }
             let hangs = self.reader.waits_since().is_some_and(|at| now > at.max(woke_at) + HANGS_AFTER);
-            if hangs || *read(&self.read_at) + READ_EVERY >= woke_at {
+            if hangs || *read(&self.read_at) >= since {
                 return;
             }
             std::thread::sleep(Duration::from_millis(5));
@@ -134,15 +144,17 @@ impl Files {
     /// Reads them all, and takes up what has changed. An endpoint that has used only one end needs no certificate for the other.
     pub fn follow(&self, ends_used: [bool; 2]) {
         let began_at = Instant::now();
-        self.take_up_changes(ends_used);
+        self.take_up_changes(began_at, ends_used);
+        *write(&self.changing_since) = None;
         *write(&self.read_at) = began_at;
     }
 
-    fn take_up_changes(&self, ends_used: [bool; 2]) {
+    fn take_up_changes(&self, began_at: Instant, ends_used: [bool; 2]) {
         let mut sources = self.sources.lock().unwrap_or_else(PoisonError::into_inner);
         let Sources { own, authorities, crls, .. } = &mut *sources;
         let changes = [own.change(&self.reader), authorities.change(&self.reader), crls.change(&self.reader)];
         if changes.iter().any(Option::is_some) {
+            *write(&self.changing_since) = Some(began_at);
             std::thread::sleep(SETTLE_FOR);
         }
         let [of_own, of_authorities, of_crls] = changes;

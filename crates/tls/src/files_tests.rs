@@ -145,9 +145,36 @@ fn after_a_pause_a_reading_is_waited_for_however_long_it_takes_to_work_through()
             thread::sleep(3 * HANGS_AFTER);
             files.follow(NO_END);
         });
-        files.catch_up();
+        files.catch_up(Instant::now() - READ_EVERY);
         assert_eq!(verdict(&files, &peer), Err(Distrust::Revoked));
     });
+}
+
+#[test]
+fn a_change_that_takes_long_is_overdue_until_it_is_in_use() {
+    static GATE: Mutex<()> = Mutex::new(());
+    static READINGS: AtomicU32 = AtomicU32::new(0);
+    // The first reading opens the file, the second finds the change, and the third lets it settle.
+    let read = |path: &std::path::Path| {
+        if path.ends_with("ca.crl") && READINGS.fetch_add(1, Relaxed) == 2 {
+            drop(GATE.lock());
+        }
+        std::fs::read(path)
+    };
+    let ca = Authority::new("root");
+    let (folder, peer) = (ca.folder_for("server"), ca.issue(&["peer"]));
+    let files = open_on(&folder, FileSystem { read, ..FileSystem::LOCAL });
+    folder.write("ca.crl", ca.crl(&[&peer.serial]));
+    thread::scope(|scope| {
+        let _gate = GATE.lock();
+        scope.spawn(|| files.follow(NO_END));
+        while READINGS.load(Relaxed) < 3 {
+            thread::sleep(SETTLE_FOR);
+        }
+        thread::sleep(OVERDUE_AFTER);
+        assert!(files.overdue_change().is_some());
+    });
+    assert_eq!((files.overdue_change(), verdict(&files, &peer)), (None, Err(Distrust::Revoked)));
 }
 
 #[test]
@@ -161,7 +188,7 @@ fn after_a_pause_a_file_system_that_hangs_is_not_waited_for() {
     thread::scope(|scope| {
         let _hang = HANG.lock();
         scope.spawn(|| files.follow(NO_END));
-        files.catch_up();
+        files.catch_up(Instant::now() - READ_EVERY);
         assert_eq!(*crate::read(&files.read_at), opened_at);
     });
 }

@@ -6,7 +6,7 @@
 //! webpki's own check is not used. It reads only version 2, which `openssl ca` does not write by default. It takes the first CRL with the
 //! issuer's name, and fails every certificate if another CA of that name has signed it. And it knows no separate signer.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use x509_parser::oid_registry::OID_X509_EXT_ISSUER;
@@ -34,10 +34,12 @@ pub struct Crl {
     pub issuer: Name,
     /// The same, for a message.
     pub issuer_text: String,
-    /// By the name of their certificates' issuer, which is another than its own only in an indirect CRL.
-    serials: HashMap<Name, HashSet<Box<[u8]>>>,
+    serials: Serials,
     signature: Signature,
 }
+
+/// In order, by the name of their certificates' issuer. That is another than the CRL's own only in an indirect CRL.
+type Serials = HashMap<Name, Vec<Box<[u8]>>>;
 
 impl Crls {
     pub fn new(file: &[u8]) -> Result<Arc<Self>, String> {
@@ -127,7 +129,9 @@ impl Crl {
     }
 
     fn lists(&self, certificate: &Certificate) -> bool {
-        self.serials.get(&certificate.issuer).is_some_and(|serials| serials.contains(&certificate.serial))
+        self.serials
+            .get(&certificate.issuer)
+            .is_some_and(|serials| serials.binary_search(&certificate.serial).is_ok())
     }
 
     fn is_signed_by(&self, signer: &Certificate) -> bool {
@@ -135,8 +139,8 @@ impl Crl {
     }
 }
 
-fn serials_in(mut entries: &[u8], issuer: &Name) -> Option<HashMap<Name, HashSet<Box<[u8]>>>> {
-    let mut by_issuer = HashMap::<_, HashSet<_>>::new();
+fn serials_in(mut entries: &[u8], issuer: &Name) -> Option<Serials> {
+    let mut by_issuer = Serials::new();
     let mut serials = by_issuer.entry(issuer.clone()).or_default();
     while !entries.is_empty() {
         let mut entry = Item::take(&mut entries)?.contents;
@@ -155,9 +159,10 @@ fn serials_in(mut entries: &[u8], issuer: &Name) -> Option<HashMap<Name, HashSet
             }
         }
         if is_revoked {
-            serials.insert(without_leading_zeros(serial.contents).into());
+            serials.push(without_leading_zeros(serial.contents).into());
         }
     }
+    by_issuer.values_mut().for_each(|serials| serials.sort_unstable());
     Some(by_issuer)
 }
 

@@ -40,7 +40,7 @@ pub trait Host: Send + Sync {
     /// Every key that should have gone by that time has. While this is overdue, callers' calls should wait.
     fn on_reviewed(&self, as_of: Instant);
 
-    /// The process has been paused. Callers' calls must wait for the next [`Self::on_reviewed`], however long that takes.
+    /// The process has been paused, or a long file is being parsed. Callers' calls must wait for the next [`Self::on_reviewed`], however long that takes.
     fn on_catching_up(&self);
 
     /// Whether a hello with this id would be taken for a shared key's.
@@ -100,9 +100,10 @@ impl Tls {
         let mut reviewed_at = Instant::now();
         host.on_reviewed(reviewed_at);
         let review = move |host: &dyn Host| {
-            if reviewed_at.elapsed() > PAUSED_AFTER {
+            let woke_at = (reviewed_at.elapsed() > PAUSED_AFTER).then(Instant::now);
+            if let Some(since) = woke_at.map(|at| at - READ_EVERY).or(tls.files.overdue_change()) {
                 host.on_catching_up();
-                tls.files.catch_up();
+                tls.files.catch_up(since);
             }
             reviewed_at = Instant::now();
             let files = tls.files.in_use();
