@@ -18,7 +18,7 @@ The other way was to give webpki an altered copy of the certificate, and an algo
 
 webpki's own check of CRLs is still of no use, for [the same reasons as before](certificates.md#crls), and since it knows no separate signer.
 
-**The crate grew**, by about GROWTH lines without tests. The first guess was that the library could take over most checks. It can take the signatures, but has none of: an anchor's limits, `keyCertSign`, URI constraints, version 1 CRLs, or signers.
+**The crate grew**, from 1,961 lines without tests to about 2,800, with the fixes of revocation. The first guess was that the library could take over most checks. It can take the signatures, but has none of: an anchor's limits, `keyCertSign`, URI constraints, version 1 CRLs, or signers.
 
 ## Whose CRL counts
 

@@ -4,7 +4,7 @@
 The cure had to cost a warm call nothing, work on both express lanes, and invent no cryptography.
 
 **The design.** Mutual TLS 1.3 by rustls, on TCP at the endpoint's port, exports a key for one caller and one server. The usual hello goes on under that key (rule K9). s2n-quic-dc exports its keys from TLS too.
-[The guide](../../docs/certificates.md) has the behaviour. This entry has the choices.
+[The guide](../../docs/certificates.md) has the behaviour. This entry has the choices. [A later one](a-chain-is-judged-to-its-top.md) has how a chain and a CRL are judged now.
 
 ## Where a call waits
 
