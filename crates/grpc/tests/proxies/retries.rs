@@ -9,13 +9,16 @@ use bytes::Bytes;
 use futures_util::stream;
 use h2::Reason;
 use http_body::Frame;
+use lanebreak::{Endpoint, Service};
+use lanebreak_grpc::Channel;
 use lanebreak_grpc::proxy::Inlet;
+use lanebreak_test_support::expect_failure;
 use tonic::body::Body;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
 use crate::support::{
-    Frames, channel_to, h2_server, listener, message, plain, post, proxy_out, soon, verdict,
+    Frames, builder, channel_to, get, h2_server, listener, message, plain, post, proxy_out, soon, verdict,
 };
 
 /// What the server read of each attempt.
@@ -78,4 +81,36 @@ async fn a_call_that_is_refused_for_the_whole_wait_ends_as_not_executed() {
     let (address, _) = server(usize::MAX, Reason::REFUSED_STREAM, Code::Ok).await;
     let status = call(address, Duration::from_millis(300), message(b"")).await;
     assert_eq!(verdict(&status), (Code::Unavailable, "not-executed"));
+}
+
+/// The healthy member has open calls, so the other is the less loaded. One call in three or more then meets only that one.
+#[tokio::test]
+async fn a_call_that_one_members_dead_server_refuses_is_made_again_at_another_member() {
+    let healthy = h2_server(async |request, mut reply| {
+        if request.uri().path() == "/long" {
+            let _open = reply.send_response(http::Response::new(()), false);
+            pending::<()>().await;
+        }
+        let _ = reply.send_response(Status::ok("").into_http(), true);
+    });
+    let dead = listener().await.1;
+    let members = [proxy_out(healthy.await), proxy_out(dead)];
+    let service = Service::new(members.iter().map(Endpoint::address)).unwrap();
+    let (channel, mut long_calls) =
+        (Channel::new(&builder().bind("127.0.0.1:0").unwrap(), service.any()), Vec::new());
+    while long_calls.len() < 8 {
+        long_calls.extend(get(&channel, "/long").await);
+    }
+    let (listener, address) = listener().await;
+    tokio::spawn(
+        Inlet::new(listener, channel).wait(Duration::from_millis(150)).serve_with_shutdown(pending()),
+    );
+    let (mut calls, mut code) = (0..100, Code::Ok);
+    while code == Code::Ok && calls.next().is_some() {
+        let response = soon(plain(address).oneshot(post("/").map(|()| Body::empty()))).await.unwrap();
+        code = Status::from_header_map(response.headers()).unwrap().code();
+    }
+    expect_failure("bug-proxy-in-keeps-calling-a-member-whose-server-is-down", "Unavailable", || {
+        assert_eq!(code, Code::Ok);
+    });
 }
