@@ -223,7 +223,7 @@ impl Ledger {
         }
         self.cuts.push(cut);
         self.cuts.retain(|cut| !cut.rivals.is_empty() && cut.at > self.floor);
-        while self.cuts.len() > MAX_CUTS
+        while self.cuts.len() > super::bound(MAX_CUTS)
             || self.cuts.iter().map(|it| it.rivals.len()).sum::<usize>() > MAX_RIVALS
         {
             self.floor = self.cuts.remove(0).at;
@@ -234,7 +234,8 @@ impl Ledger {
         let seats = |views: &[(View, Duration)]| {
             views.iter().map(|(view, _)| view.seated_or_spared().count()).sum::<usize>()
         };
-        while self.views.len() > MAX_VIEWS || self.views.len() > 2 && seats(&self.views) > MAX_SEATS_IN_VIEWS
+        while self.views.len() > super::bound(MAX_VIEWS)
+            || self.views.len() > 2 && seats(&self.views) > MAX_SEATS_IN_VIEWS
         {
             self.views.remove(0);
         }
@@ -245,7 +246,7 @@ impl Ledger {
         }
         let former = self.heard.iter().filter(|(run, _)| !witnesses.contains(run));
         let latest_first = BTreeSet::from_iter(former.map(|(&run, &(_, at))| (at, run))).into_iter().rev();
-        for (_, run) in latest_first.skip(MAX_FORMER_MEMBERS) {
+        for (_, run) in latest_first.skip(super::bound(MAX_FORMER_MEMBERS)) {
             self.heard.remove(&run);
             self.left_behind.remove(&run);
         }

@@ -48,6 +48,14 @@ const LAPSE_AFTER: Duration = LEASE.saturating_add(HEARTBEAT);
 /// That, and the time in which a client that has yet to hear of a change may repeat its word.
 pub const HANDOVER: Duration = LAPSE_AFTER.saturating_add(HEARTBEAT);
 
+/// A bound on what is remembered. The model lowers it, so that four servers reach it.
+fn bound(usual: usize) -> usize {
+    #[cfg(test)]
+    return usual.min(model_tests::BOUND.get());
+    #[cfg(not(test))]
+    usual
+}
+
 /// A moment in one server's order of events. A value has that of its offer.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,

@@ -401,3 +401,38 @@ fn no_order_of_silences_costs_a_value_while_the_members_stay() {
         }
     }
 }
+
+thread_local! {
+    pub static BOUND: std::cell::Cell<usize> = const { std::cell::Cell::new(usize::MAX) };
+}
+
+/// The list stays, and one client runs throughout. Returns whether a server that never restarted has lost a value.
+fn loses_a_value(seed: u64, source: Source, has_silences: bool) -> bool {
+    let (mut random, mut world) = (Rng::with_seed(seed), World::new(source, 3, [Some(0), Some(1), Some(2)]));
+    assert_eq!(world.write_all(0), KEY_COUNT);
+    for _ in 0..6 {
+        world.clients[0].cut = [(); SERVERS].map(|()| has_silences && random.u8(..3) == 0);
+        if random.bool() {
+            world.restart(random.usize(1..3));
+        }
+        for _ in 0..random.usize(1..8) {
+            world.now += HEARTBEAT;
+            world.round(0, true);
+        }
+    }
+    world.clients[0].cut = [false; SERVERS];
+    world.round(0, true);
+    world.read_all(0).unwrap() < KEY_COUNT / 3
+}
+
+/// It records what the six rules lose. No figure should be above 0.
+#[test]
+fn restarts_of_other_servers_cost_values_though_the_list_stays() {
+    for (bound, has_silences) in [1, 2, usize::MAX].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        BOUND.set(bound);
+        let losses =
+            SOURCES.map(|source| (0..1_000).filter(|&it| loses_a_value(it, source, has_silences)).count());
+        println!("bound {bound}, silences {has_silences}: {losses:?} of 1,000 histories lose values");
+        assert_eq!(losses != [0; 3], has_silences || bound != usize::MAX);
+    }
+}

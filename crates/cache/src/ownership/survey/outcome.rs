@@ -54,7 +54,7 @@ impl Survey {
         let mut silent = Vec::from_iter(self.known.values().map(|it| (it.answered_in, it.run())));
         silent.retain(|&(pass, _)| pass != self.passes);
         silent.sort_unstable();
-        for (_, run) in silent.into_iter().rev().skip(MAX_SILENT) {
+        for (_, run) in silent.into_iter().rev().skip(crate::ownership::bound(MAX_SILENT)) {
             self.known.remove(&run);
         }
         self.agreement(round, now)
