@@ -44,13 +44,17 @@ pub fn name_methods() {
     }
 }
 
+/// Begins each message of [`ownership`](crate::ownership). Version 0.2.0 had a `bool` there, and so refuses these.
+const VERSION: u8 = 2;
+
 /// For the messages of [`ownership`](crate::ownership). A permit travels as its call's metadata.
 pub fn encode(message: &impl Serialize) -> Bytes {
-    postcard::to_vec(message).expect("a vector has room").into()
+    postcard::to_vec(&(VERSION, message)).expect("a vector has room").into()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::take_from_bytes(bytes).ok().filter(|(_, rest)| rest.is_empty()).map(|(message, _)| message)
+    let (message, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[VERSION])?).ok()?;
+    rest.is_empty().then_some(message)
 }
 
 /// The longest key.
@@ -60,8 +64,8 @@ pub const MAX_LIST_BYTES: usize = 8_000;
 
 /// A key that begins with this promises to name its contents, as a hash does: every value stored under it is as good as any other.
 ///
-/// Such a value survives times with no client, and the silence of other servers. A delete or clear reaches it as it does any
-/// other, but for one case, which the cache's guide gives: a server that missed it returns while none that saw it answers.
+/// Such a value survives whatever happens to the list, to clients and to other servers. A delete or clear reaches it wherever it is,
+/// but for one case, which the cache's guide gives: a server that missed it returns while none that saw it answers.
 pub const IMMUTABLE_PREFIX: &str = "lanebreak/immutable/";
 
 pub fn is_immutable(key: &[u8]) -> bool {

@@ -231,10 +231,16 @@ async fn a_restarted_server_misses_and_then_serves_on_every_stream() {
 async fn a_change_that_ran_before_a_restart_is_not_called_not_executed() {
     for change in ["set", "delete", "clear"] {
         let (sender, jobs) = std::sync::mpsc::channel();
+        let held = || {
+            let sender = sender.clone();
+            Handler::queued(move |job| sender.send(job).unwrap())
+        };
         let first = (Server::new(MB).serve(builder(), Some(1)))
-            .handle_others(Handler::queued(move |job| sender.send(job).unwrap()))
+            .handle_others(held())
             .bind(address::own_address())
             .unwrap();
+        first.handle("cache.delete", held());
+        first.handle("cache.clear", held());
         let client = client(&[&first]);
         let restart = std::thread::spawn(move || {
             let running = jobs.recv().unwrap().start().unwrap();
@@ -429,4 +435,13 @@ async fn of_a_key_that_a_batch_stores_twice_the_last_value_stays() {
         assert_eq!(client.set(lengths.map(|length| ("key", value("key", length)))).await, [Ok(()), Ok(())]);
         assert_eq!(load(&client, &["key".into()], lengths[1]).await, [Ok(true)]);
     }
+}
+
+#[tokio::test]
+async fn a_delete_or_clear_does_not_wait_for_the_threads_that_store_values() {
+    let (sender, _jobs) = std::sync::mpsc::channel();
+    let held = Handler::queued(move |job| sender.send(job).unwrap());
+    let server = Server::new(MB).serve(builder(), Some(1)).handle_others(held).bind("127.0.0.1:0").unwrap();
+    let client = client(&[&server]);
+    assert_eq!((client.delete(["key"]).await, client.clear().await), (vec![Ok(false)], Ok(())));
 }

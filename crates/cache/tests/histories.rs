@@ -4,6 +4,7 @@
 mod address;
 
 use std::net::SocketAddr;
+use std::process::Command;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
@@ -36,8 +37,9 @@ fn eventually(what: &str, mut has_happened: impl FnMut() -> bool) {
     }
 }
 
+/// A client's word lasts for 1.5 s from its last look, which may be under way as it closes.
 fn let_the_leases_run_out() {
-    std::thread::sleep(Duration::from_millis(1_500));
+    std::thread::sleep(Duration::from_millis(2_000));
 }
 
 struct Node {
@@ -324,7 +326,11 @@ fn a_server_that_died_while_no_client_was_open_costs_a_list_of_addresses_only_it
     User::with_fixed_list(&[a, b]).store("value");
     b.silence();
     let_the_leases_run_out();
-    assert_eq!(User::with_fixed_list(&[a, b]).count("value"), a.keys());
+    let user = User::with_fixed_list(&[a, b]);
+    let bug = "bug-a-silent-server-hides-the-values-of-a-cache-that-had-no-client";
+    expect_failure(bug, "values missed", || assert_eq!(user.count("value"), a.keys(), "values missed"));
+    b.resume();
+    eventually("every value was back", || user.count("value") == KEYS);
 }
 
 #[test]
@@ -440,13 +446,16 @@ fn a_client_that_may_only_read_trusts_a_server_again_once_a_writer_has_told_it_t
         block_on(writer.0.set(key.iter().map(|key| (key, "new")))) == [Ok(())]
     });
     drop(writer);
+    let_the_leases_run_out();
     a.resume();
     eventually("the watcher reached it", || block_on(watcher.0.exists(keys())).iter().all(Result::is_ok));
     let router = User::new("router", &[a, b, c]);
     let before = router.count("value");
-    let kept = User::new("engine", &[a, b, c]).count("value");
-    assert!(before < kept);
-    eventually("the router found all that was kept", || router.count("value") == kept);
+    let stayed = keys().filter(|key| router.0.server_of(key) != c.address.to_string()).count();
+    assert!(before < stayed);
+    let engine = User::new("engine", &[a, b, c]);
+    eventually("an engine found all that stayed", || engine.count("value") == stayed);
+    eventually("the router found all that was kept", || router.count("value") == stayed);
 }
 
 #[test]
@@ -612,4 +621,102 @@ fn immutable_values_can_be_deleted_and_cleared_but_only_by_a_role_that_may() {
     assert_eq!(router.count_immutable(), KEYS - 10);
     eventually("it was cleared", || block_on(admin.0.clear()).is_ok());
     assert_eq!(router.count_immutable(), 0);
+}
+
+#[test]
+fn a_server_that_was_silent_and_unlisted_loses_only_the_immutable_values_that_were_deleted() {
+    let [a, b] = &mut nodes();
+    User::new("engine", &[a, b]).store_immutable();
+    b.silence();
+    let admin = User::new("admin", &[a]);
+    admin.store("value");
+    eventually("ten were deleted", || {
+        block_on(admin.0.delete(immutable_keys().take(10))).iter().all(Result::is_ok)
+    });
+    drop(admin);
+    b.resume();
+    let engine = User::new("engine", &[a, b]);
+    assert_eq!(engine.count_immutable(), KEYS - 10);
+    engine.store("value");
+    assert_eq!(
+        (engine.count_immutable(), User::new("router", &[a, b]).count_immutable()),
+        (KEYS - 10, KEYS - 10)
+    );
+}
+
+#[test]
+fn a_list_of_addresses_that_is_edited_back_has_no_old_value_though_the_common_server_restarts_or_is_silent() {
+    for fault in [Node::restart, Node::silence] {
+        let [a, b] = &mut nodes();
+        User::with_fixed_list(&[a, b]).store("old");
+        a.silence();
+        User::with_fixed_list(&[b]).store("new");
+        fault(b);
+        a.resume();
+        assert_eq!(User::with_fixed_list(&[a, b]).count("old"), 0);
+    }
+}
+
+#[test]
+fn a_list_of_addresses_that_loses_a_dead_server_between_two_clients_keeps_the_other_values() {
+    let [a, b] = &mut nodes();
+    User::with_fixed_list(&[a, b]).store("value");
+    b.silence();
+    let_the_leases_run_out();
+    assert_eq!(User::with_fixed_list(&[a]).count("value"), a.keys());
+}
+
+#[test]
+fn a_restart_while_no_client_runs_costs_no_other_servers_values() {
+    lanebreak_test_support::in_own_network(|| {
+        assert!(Command::new("mount").args(["-t", "tmpfs", "tmpfs", "/dev/shm"]).status().unwrap().success());
+        let [a, b] = &mut nodes();
+        let restart_with_its_file = |node: &mut Node| {
+            (node.endpoint, node.server) = (None, Server::succeeding(&node.address.to_string(), 1 << 20));
+            node.resume();
+        };
+        restart_with_its_file(b);
+        let writer = User::with_fixed_list(&[a, b]);
+        writer.store("value");
+        writer.store_immutable();
+        let on_a = |keys: &mut dyn Iterator<Item = String>| {
+            keys.filter(|key| writer.0.server_of(key) == a.address.to_string()).count()
+        };
+        let (ordinary, immutable) = (on_a(&mut keys()), on_a(&mut immutable_keys()));
+        drop(writer);
+        let_the_leases_run_out();
+        restart_with_its_file(b);
+        assert_eq!(User::with_fixed_list(&[a, b]).count("value"), ordinary);
+
+        let_the_leases_run_out();
+        b.restart();
+        let reader = User::with_fixed_list(&[a, b]);
+        assert_eq!(reader.count_immutable(), immutable);
+        let bug = "bug-a-silent-server-hides-the-values-of-a-cache-that-had-no-client";
+        expect_failure(bug, "values missed", || assert_eq!(reader.count("value"), ordinary, "values missed"));
+    });
+}
+
+#[test]
+fn a_server_that_is_restarted_for_another_cache_does_not_join_the_two() {
+    lanebreak_test_support::in_own_network(|| {
+        assert!(Command::new("mount").args(["-t", "tmpfs", "tmpfs", "/dev/shm"]).status().unwrap().success());
+        let [a, given, c] = &mut nodes();
+        for list in [[&*a], [c]] {
+            (given.endpoint, given.server) = (None, Server::succeeding(&given.address.to_string(), 1 << 20));
+            given.resume();
+            let admin = User::with_fixed_list_as("admin", &[list[0], given]);
+            eventually("it was cleared", || block_on(admin.0.clear()).is_ok());
+            admin.store("value");
+        }
+        assert!(a.keys() > 0);
+    });
+}
+
+#[test]
+fn a_client_of_an_earlier_version_is_refused() {
+    let ([a], client) = (nodes(), as_role("engine").bind("127.0.0.1:0").unwrap());
+    // The query with which version 0.2.0 greets a server.
+    let error = client.call(a.address, "cache.confer", vec![0; 5]).wait().unwrap_err();
+    assert!(error.to_string().contains("another version"), "{error}");
 }

@@ -3,8 +3,9 @@
 use std::process::Command;
 use std::time::Duration;
 
-use lanebreak::{Builder, Endpoint, Key, Service};
+use lanebreak::{Builder, Endpoint, Handler, Key, Service};
 use lanebreak_cache::{Client, Options, Server, SetupError};
+use lanebreak_test_support::certificates::{Authority, Folder};
 use lanebreak_test_support::{expect_failure, in_own_network};
 use tempfile::NamedTempFile;
 
@@ -199,7 +200,7 @@ fn a_server_that_died_while_no_client_was_open_costs_only_its_own_keys() {
         let endpoint = serve();
         assert_eq!(block_on(client().set(keys().map(|key| (key, "value")))), vec![Ok(()); 50]);
         drop(endpoint);
-        std::thread::sleep(Duration::from_millis(1_500));
+        std::thread::sleep(Duration::from_secs(2));
 
         let client = client();
         let own = keys().filter(|key| client.server_of(key) == NAME).count();
@@ -211,4 +212,44 @@ fn a_server_that_died_while_no_client_was_open_costs_only_its_own_keys() {
         let _endpoint = serve();
         assert!((0..500).any(|_| (std::thread::sleep(Duration::from_millis(20)), count(&client)).1 == 50));
     });
+}
+
+#[test]
+fn a_batch_loads_nothing_from_a_server_with_another_name_that_takes_the_address_amid_it() {
+    /// A buffer is first used between a batch's lookup and its loads.
+    struct Buffer([u8; 5], Option<Box<dyn FnOnce() + Send + Sync>>);
+
+    impl AsMut<[u8]> for Buffer {
+        fn as_mut(&mut self) -> &mut [u8] {
+            self.1.take().into_iter().for_each(|on_first_use| on_first_use());
+            &mut self.0
+        }
+    }
+
+    in_own_network(|| {
+        let (hosts, ca) = (Hosts::mount(), Authority::new("root"));
+        hosts.set(&["127.0.0.2"]);
+        let [cache, other, engine] = ["kv.test", "other.test", "engine.test"].map(|name| ca.folder_for(name));
+        let server = Server::new(1 << 20).serve(certified(&cache), Some(1)).bind("127.0.0.2:7400").unwrap();
+        let options = Options { timeout: Duration::from_secs(2), streams: Some(1) };
+        let client = Client::new(&[NAME], options, || certified(&engine)).unwrap();
+        assert_eq!(store(&client), Ok(()));
+
+        let stranger = certified(&other).handle("cache.get", Handler::inline(|_| Ok("wrong".into())));
+        let (stranger, (started, strangers)) = (std::sync::Mutex::new(stranger), std::sync::mpsc::channel());
+        let replace = move || {
+            server.close();
+            started.send(stranger.into_inner().unwrap().bind("127.0.0.2:7400").unwrap()).unwrap();
+        };
+        let loaded = block_on(client.get([("key", Buffer([0; 5], Some(Box::new(replace))))])).remove(0);
+        assert!(!matches!(loaded, Ok(Some(_))), "it took a stranger's bytes");
+        assert_eq!(strangers.try_recv().unwrap().stats().counters.requests_dispatched, 0);
+    });
+}
+
+fn certified(files: &Folder) -> Builder {
+    Endpoint::builder()
+        .certificate(files.path("tls.crt"))
+        .private_key(files.path("tls.key"))
+        .ca(files.path("ca.crt"))
 }

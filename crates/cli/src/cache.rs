@@ -27,7 +27,7 @@ impl Arguments {
         let memory = self.memory;
         anyhow::ensure!(memory >= ByteSize::kib(64), "--memory is only {memory}; give its unit, as in 4GiB");
         let memory_bytes = memory.as_u64().try_into()?;
-        let (builder, server) = (self.service.builder()?, Server::new(memory_bytes));
+        let (builder, server) = (self.service.builder()?, Server::succeeding(&self.listen, memory_bytes));
         let builder =
             server.serve(builder, self.lane_threads).more_metrics(move || server.stats().to_string());
         self.service.run(&builder.bind(&self.listen)?)?;

@@ -13,24 +13,27 @@ use lanebreak::{CallError, Endpoint, Failure, Refusal};
 
 use super::messenger::Messenger;
 use super::servers::{Remotes, Servers};
-use crate::ownership::{Agreement, HEARTBEAT, MAX_SERVERS, Member, Step, Survey};
+use crate::ownership::{Agreement, Errand, HEARTBEAT, MAX_SERVERS, Member, Origin, Survey};
 use crate::{Error, lock};
 
 const CLOSED: Error = Error::Call(CallError::new(None, Failure::NotExecuted(Refusal::Closed)));
 
+/// Where the client's clock starts. It speaks of times before it began, which other clients have watched.
+const ORIGIN: Duration = Duration::from_secs(1 << 30);
+
 /// What an operation needs of a round.
-#[derive(Clone, Copy)]
+#[derive(Clone, Default)]
 pub(super) struct Demand {
     /// It begins no earlier.
     pub since: Duration,
-    pub wants_claim: bool,
+    pub errand: Errand,
     /// A member that has just answered, and so is worth waiting for.
     pub awaited: Option<Member>,
 }
 
 pub(super) struct Keeper {
-    servers: Arc<Servers>,
-    endpoint: Endpoint,
+    pub servers: Arc<Servers>,
+    pub endpoint: Endpoint,
     process: Process,
     began: Instant,
     has_cleared: AtomicBool,
@@ -43,8 +46,6 @@ struct State {
     /// With the members that it is about.
     agreement: Option<(Remotes, Arc<Agreement>)>,
     waiting: Vec<(Demand, Sender<Arc<Agreement>>)>,
-    /// An operation has begun since the last round.
-    is_in_use: bool,
     is_closed: bool,
 }
 
@@ -56,10 +57,10 @@ impl Keeper {
 
     /// The client's clock.
     pub fn now(&self) -> Duration {
-        self.began.elapsed()
+        ORIGIN + self.began.elapsed()
     }
 
-    /// A client that clears wants no value from before it ran, so from then on it waives rule 6 for no key.
+    /// A client that clears wants no value from before it ran, so from then on it waives attestation for no key.
     pub fn note_clear(&self) {
         self.has_cleared.store(true, Ordering::SeqCst);
     }
@@ -70,8 +71,7 @@ impl Keeper {
 
     /// The last round's agreement, if it still holds.
     pub fn current(&self) -> Option<Arc<Agreement>> {
-        let (remotes, mut state) = (self.servers.now(), lock(&self.state));
-        state.is_in_use = true;
+        let (remotes, state) = (self.servers.now(), lock(&self.state));
         let (about, agreement) = state.agreement.as_ref()?;
         (Arc::ptr_eq(about, &remotes) && agreement.holds_at(self.now())).then(|| agreement.clone())
     }
@@ -112,51 +112,30 @@ impl Keeper {
     }
 
     fn run(&self) {
-        let (mut survey, mut messenger) = (self.servers.survey(), Messenger::new(self.endpoint.clone()));
+        let origin = self.servers.origin();
+        let (mut survey, mut messenger) = (Survey::new(origin), Messenger::new(self.endpoint.clone()));
         let (mut next_heartbeat, mut last_seen) = (Duration::MAX, self.servers.now());
-        // It ends with a look at the members that follows one at the clock, so that a pause between the two hides no change.
-        let mut keep_vigil = |survey: &mut Survey| loop {
-            let listed = Vec::from_iter(last_seen.iter().map(|remote| self.servers.listed(remote)));
-            let now = self.now();
-            let before = std::mem::replace(&mut last_seen, self.servers.now());
-            if Arc::ptr_eq(&before, &last_seen) {
-                survey.keep_vigil(true, now);
-                survey.note_moves(&listed, now);
-                break (now, before, listed);
-            }
-            survey.keep_vigil(false, self.now());
-        };
         while let Some(waiting) = self.wait(next_heartbeat) {
-            let (began, remotes, listed) = keep_vigil(&mut survey);
-            let is_awaited = |member| waiting.iter().any(|(demand, _)| demand.awaited == Some(member));
-            let awaited = Vec::from_iter(listed.iter().filter(|it| is_awaited(it.member)));
-            awaited.iter().flat_map(|it| it.addresses.first()).for_each(|&address| messenger.expect(address));
-            // A silent server must not let the others' leases run out, nor hold up their keys when they need no witness.
-            let has_leases = listed.iter().any(|it| it.is_replaceable);
+            let (began, demands) = (self.now(), waiting.iter().map(|(demand, _)| demand));
+            survey.begin_round(Errand {
+                wants_claim: demands.clone().any(|it| it.errand.wants_claim),
+                missed: demands.clone().flat_map(|it| it.errand.missed.clone()).collect(),
+            });
+            // A silent server must not let the others' attestation lapse, nor hold up their keys when they need none.
             let is_running = lock(&self.state).agreement.as_ref().is_some_and(|(_, it)| it.holds_at(began));
-            let is_hasty = awaited.is_empty() && (is_running || !has_leases);
-
-            let named = listed.iter().zip(&*remotes).filter(|(it, _)| it.is_replaceable);
-            messenger.follow(
-                named.filter_map(|(it, remote)| Some((*it.addresses.first()?, remote.choice.clone()))),
-            );
-            let (mut round, mut step) =
-                survey.begin(listed, waiting.iter().any(|(it, _)| it.wants_claim), began);
+            let is_hasty = is_running || origin == Origin::Addresses;
+            messenger.begin_round(is_hasty, demands.filter_map(|it| it.awaited).collect());
             let agreement = loop {
-                step = match step {
-                    Step::Ask(queries) => {
-                        let replies = messenger.ask(queries, is_hasty, || drop(keep_vigil(&mut survey)));
-                        let (now, ..) = keep_vigil(&mut survey);
-                        survey.hear(&mut round, replies, now)
-                    }
-                    Step::Done(agreement) => break Arc::new(agreement),
-                };
+                let before = std::mem::replace(&mut last_seen, self.servers.now());
+                let listed = Vec::from_iter(last_seen.iter().map(|remote| remote.listed()));
+                messenger.follow(&self.servers, last_seen.iter().zip(&listed));
+                let queries = survey.ask(listed, !Arc::ptr_eq(&before, &last_seen), self.now());
+                if let Some(agreement) = survey.hear(messenger.ask(queries), self.now()) {
+                    break Arc::new(agreement);
+                }
             };
-            let mut state = lock(&self.state);
-            state.agreement = Some((remotes, agreement.clone()));
-            let goes_on = std::mem::take(&mut state.is_in_use) || has_leases || messenger.is_probing();
-            drop(state);
-            next_heartbeat = if goes_on { began + HEARTBEAT } else { Duration::MAX };
+            lock(&self.state).agreement = Some((last_seen.clone(), agreement.clone()));
+            next_heartbeat = began + HEARTBEAT;
             waiting.into_iter().for_each(|(_, sender)| drop(sender.send(agreement.clone())));
         }
     }

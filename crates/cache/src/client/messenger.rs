@@ -3,26 +3,33 @@
 //! They go by address, so that an idle client does not have the service avoid a member. But an address may have passed to another
 //! server, so each new run counts only once a call by the member's name has reached it too.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use futures_util::FutureExt;
-use lanebreak::{Call, Choice, Endpoint, Target};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use lanebreak::{Call, Endpoint};
 
-use super::remote::means_restarted;
-use crate::ownership::{HEARTBEAT, LEASE, Query, Reply, Run};
+use super::remote::{Remote, means_restarted};
+use super::servers::Servers;
+use crate::ownership::{HEARTBEAT, LEASE, Listed, Member, Query, Reply, Run};
 use crate::wire;
 
 pub(super) struct Messenger {
     endpoint: Endpoint,
     /// Each with the last time at which its address was wanted.
     probes: HashMap<SocketAddr, (Call, Instant)>,
-    /// The members by their addresses, each with the run that its name last led to.
-    named: HashMap<SocketAddr, (Choice, Option<Run>)>,
+    /// The members, by each of their addresses.
+    members: HashMap<SocketAddr, Arc<Remote>>,
+    /// For each address that is in use for a name, the run that the name last led to.
+    led_to: HashMap<SocketAddr, Option<Run>>,
+    /// Servers are waited for no longer than a heartbeat, but for those that are `awaited`.
+    is_hasty: bool,
+    awaited: BTreeSet<Member>,
     waker: Waker,
 }
 
@@ -37,52 +44,55 @@ impl Wake for Unpark {
 impl Messenger {
     /// For this thread.
     pub fn new(endpoint: Endpoint) -> Self {
-        Self {
-            endpoint,
-            probes: HashMap::new(),
-            named: HashMap::new(),
-            waker: Arc::new(Unpark(thread::current())).into(),
+        let (probes, members, led_to, is_hasty, awaited) = Default::default();
+        let waker = Arc::new(Unpark(thread::current())).into();
+        Self { endpoint, probes, members, led_to, is_hasty, awaited, waker }
+    }
+
+    /// The `awaited` members have just answered another call.
+    pub fn begin_round(&mut self, is_hasty: bool, awaited: BTreeSet<Member>) {
+        (self.is_hasty, self.awaited) = (is_hasty, awaited);
+    }
+
+    pub fn follow<'a>(
+        &mut self,
+        servers: &Servers,
+        members: impl Iterator<Item = (&'a Arc<Remote>, &'a Listed)>,
+    ) {
+        let led_to = std::mem::take(&mut self.led_to);
+        self.members.clear();
+        for (remote, Listed { addresses, .. }) in members {
+            self.members.extend(addresses.iter().map(|&address| (address, remote.clone())));
+            let Some(&first) = addresses.first() else { continue };
+            if servers.is_replaceable(remote) {
+                self.led_to.insert(first, led_to.get(&first).copied().flatten());
+            }
+            if self.awaited.contains(&remote.member) {
+                self.probes.remove(&first);
+            }
         }
     }
 
-    pub fn is_probing(&self) -> bool {
-        !self.probes.is_empty()
-    }
-
-    /// The server at `address` has answered another call.
-    pub fn expect(&mut self, address: SocketAddr) {
-        self.probes.remove(&address);
-    }
-
-    pub fn follow(&mut self, members: impl Iterator<Item = (SocketAddr, Choice)>) {
-        let led_to = |address| self.named.get(&address).and_then(|&(_, run)| run);
-        self.named = members.map(|(address, choice)| (address, (choice, led_to(address)))).collect();
-    }
-
-    /// The replies that come within the client's timeout, or if it `is_hasty`, within a heartbeat. `meanwhile` runs at each heartbeat.
-    pub fn ask(
-        &mut self,
-        queries: Vec<(SocketAddr, Query)>,
-        is_hasty: bool,
-        mut meanwhile: impl FnMut(),
-    ) -> Vec<(SocketAddr, Reply)> {
+    /// The replies that come in time.
+    pub fn ask(&mut self, queries: Vec<(SocketAddr, Query)>) -> Vec<(SocketAddr, Reply)> {
         // What was found before a pause, or before the address was last a member's, says nothing.
         self.probes.retain(|_, (_, wanted_at)| wanted_at.elapsed() < LEASE);
-        let patience = if is_hasty { HEARTBEAT } else { Duration::MAX };
-        let asked = Vec::from_iter(queries.iter().filter(|(address, _)| self.may_answer(*address)));
-        let replies =
-            self.exchange(asked, |(address, query)| self.call(*address, query), patience, &mut meanwhile);
-        let mut replies = Vec::from_iter(replies.into_iter().map(|(&(address, _), reply)| (address, reply)));
+        let mut silent = HashSet::<_>::from_iter(queries.iter().map(|&(address, _)| address));
+        let asked =
+            HashMap::<_, _>::from_iter(queries.into_iter().filter(|(address, _)| self.may_answer(*address)));
+        let mut replies =
+            self.exchange(asked.keys().copied(), |address| self.call(address, &asked[&address]));
 
-        let unproven =
-            Vec::from_iter(replies.iter().filter(|it| !self.is_proven(it)).map(|&(address, _)| address));
-        let by_name = |address: &SocketAddr| self.call(&self.named[address].0, &Query::default());
-        for (address, reply) in self.exchange(unproven, by_name, patience, &mut meanwhile) {
-            self.named.entry(address).and_modify(|(_, run)| *run = Some(reply.status.version.run));
+        let unproven = replies.iter().filter(|it| !self.is_proven(it)).map(|&(address, _)| address);
+        let greeting = wire::encode(&Query::default());
+        let by_name =
+            |address| self.endpoint.call(&self.members[&address].choice, wire::CONFER, greeting.clone());
+        for (address, reply) in self.exchange(unproven, by_name) {
+            self.led_to.insert(address, Some(reply.status.run));
         }
-        replies.retain(|it| self.is_proven(it));
+        replies.retain(|it| self.is_proven(it) && silent.remove(&it.0));
 
-        for &(address, _) in queries.iter().filter(|(asked, _)| replies.iter().all(|(it, _)| it != asked)) {
+        for address in silent {
             let probe = self.probes.remove(&address).map_or_else(|| self.probe(address), |(probe, _)| probe);
             self.probes.insert(address, (probe, Instant::now()));
         }
@@ -90,42 +100,42 @@ impl Messenger {
     }
 
     fn is_proven(&self, (address, reply): &(SocketAddr, Reply)) -> bool {
-        self.named.get(address).is_none_or(|&(_, run)| run == Some(reply.status.version.run))
+        self.led_to.get(address).is_none_or(|&run| run == Some(reply.status.run))
     }
 
-    /// Makes a `call` for each, all at once, and once more for a server that has restarted.
-    fn exchange<T: Copy>(
+    /// Makes a `call` for each address, all at once, and once more for a server that has restarted.
+    fn exchange(
         &self,
-        each: Vec<T>,
-        call: impl Fn(&T) -> Call,
-        patience: Duration,
-        mut meanwhile: impl FnMut(),
-    ) -> Vec<(T, Reply)> {
-        let (began, mut replies) = (Instant::now(), Vec::new());
-        let mut open = Vec::from_iter(each.into_iter().map(|it| (it, call(&it), true)));
+        addresses: impl Iterator<Item = SocketAddr>,
+        call: impl Fn(SocketAddr) -> Call,
+    ) -> Vec<(SocketAddr, Reply)> {
+        let is_awaited = |address| {
+            !self.is_hasty || self.members.get(&address).is_some_and(|it| self.awaited.contains(&it.member))
+        };
+        let ask = async |address, first: Call| match first.await {
+            Err(error) if means_restarted(&error) => (address, call(address).await),
+            result => (address, result),
+        };
+        let (mut open, mut awaited, mut replies) = (FuturesUnordered::new(), 0, Vec::new());
+        for address in addresses {
+            awaited += usize::from(is_awaited(address));
+            open.push(ask(address, call(address)));
+        }
+        let (deadline, mut is_overdue) = (Instant::now() + HEARTBEAT, false);
         loop {
-            let time_left = patience.saturating_sub(began.elapsed());
-            open.retain_mut(|(it, attempt, is_first)| {
-                loop {
-                    match attempt.poll_unpin(&mut Context::from_waker(&self.waker)) {
-                        Poll::Pending => break true,
-                        Poll::Ready(Err(error)) if *is_first && means_restarted(&error) => {
-                            (*attempt, *is_first) = (call(it), false)
-                        }
-                        Poll::Ready(result) => {
-                            replies.extend(
-                                result.ok().and_then(|response| Some((*it, wire::decode(&response)?))),
-                            );
-                            break false;
-                        }
-                    }
+            match open.poll_next_unpin(&mut Context::from_waker(&self.waker)) {
+                Poll::Ready(Some((address, result))) => {
+                    awaited -= usize::from(is_awaited(address));
+                    replies
+                        .extend(result.ok().and_then(|response| Some((address, wire::decode(&response)?))));
                 }
-            });
-            if open.is_empty() || time_left.is_zero() {
-                return replies;
+                Poll::Pending if awaited > 0 => thread::park(),
+                Poll::Pending if !is_overdue => {
+                    thread::park_timeout(deadline.saturating_duration_since(Instant::now()));
+                    is_overdue = Instant::now() >= deadline;
+                }
+                _ => return replies,
             }
-            thread::park_timeout(time_left.min(HEARTBEAT));
-            meanwhile();
         }
     }
 
@@ -146,7 +156,8 @@ impl Messenger {
         self.call(address, &Query::default())
     }
 
-    fn call(&self, server: impl Target, query: &Query) -> Call {
-        self.endpoint.call(server, wire::CONFER, wire::encode(query))
+    fn call(&self, address: SocketAddr, query: &Query) -> Call {
+        let endpoint = self.members.get(&address).map(|remote| remote.short_calls_at(address));
+        endpoint.as_ref().unwrap_or(&self.endpoint).call(address, wire::CONFER, wire::encode(query))
     }
 }

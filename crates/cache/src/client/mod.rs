@@ -11,6 +11,7 @@ mod remote;
 mod servers;
 mod transport;
 
+use std::collections::VecDeque;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use lanebreak::{Builder, Method, Payload, ReceiveBuffer, Service};
 
-use self::admission::open;
+use self::admission::{Admission, Subject, open};
 use self::keeper::Keeper;
 use self::remote::{Batch, Opening, Remote};
 use self::servers::{Servers, place};
@@ -157,8 +158,9 @@ impl Client {
     pub async fn clear(&self) -> Result<(), Error> {
         self.keeper.note_clear();
         let remotes = self.servers.now();
-        let clears = remotes.iter().map(|remote| async {
-            remote.cleared(&open(&self.keeper, remote, wire::CLEAR, &[None]).await?.0)
+        let clears = remotes.iter().enumerate().map(|(index, remote)| async move {
+            let subject = Subject::Everything { with_former_members: index == 0 };
+            remote.cleared(&open(&self.keeper, remote, wire::CLEAR, subject).await?.0)
         });
         join_all(clears).await.into_iter().collect::<Result<(), _>>()?;
         // A server that has joined meanwhile was not asked.
@@ -228,27 +230,32 @@ async fn in_batches<K: AsRef<[u8]>, T, R, F: Future<Output = Result<Vec<Result<R
     share: Vec<(usize, (K, T))>,
     finish: impl Fn(Arc<Remote>, Opening, Batch<K, T>) -> F,
 ) -> Vec<(usize, Result<R, Error>)> {
-    let (mut share, mut answers) = (share.into_iter().peekable(), Vec::new());
-    while share.peek().is_some() {
+    let (mut share, mut answers) = (VecDeque::from(share), Vec::new());
+    while !share.is_empty() {
         let (mut batch, mut list_bytes) = (Vec::new(), 0);
-        while let Some(item) = share.next_if(|(_, (key, _))| {
+        while let Some((_, (key, _))) = share.front()
+            && list_bytes + wire::listed_bytes(key.as_ref()) <= wire::MAX_LIST_BYTES
+        {
             list_bytes += wire::listed_bytes(key.as_ref());
-            list_bytes <= wire::MAX_LIST_BYTES
-        }) {
-            batch.push(item);
+            batch.extend(share.pop_front());
         }
-        let keys = Vec::from_iter(batch.iter().map(|(_, (key, _))| Some(key.as_ref())));
-        let (opening, admitted) = match open(keeper, remote, method, &keys).await {
+        let keys = Vec::from_iter(batch.iter().map(|(_, (key, _))| key.as_ref()));
+        let (opening, admissions) = match open(keeper, remote, method, Subject::Keys(&keys)).await {
             Ok(opened) => opened,
             Err(error) => {
                 answers.extend(batch.into_iter().map(|(position, _)| (position, Err(error.clone()))));
                 continue;
             }
         };
-        let mut admitted = admitted.into_iter();
-        let moving = batch.extract_if(.., |_| admitted.next() != Some(true));
-        answers.extend(moving.map(|(position, _)| (position, Err(Error::Moving))));
-        let (positions, batch): (Vec<_>, _) = batch.into_iter().unzip();
+        let mut admitted = Vec::new();
+        for (item, admission) in batch.into_iter().zip(admissions) {
+            match admission {
+                Admission::Now => admitted.push(item),
+                Admission::Later => share.push_back(item),
+                Admission::Refused => answers.push((item.0, Err(Error::Moving))),
+            }
+        }
+        let (positions, batch): (Vec<_>, _) = admitted.into_iter().unzip();
         match finish(remote.clone(), opening, batch).await {
             Ok(results) => answers.extend(positions.into_iter().zip(results)),
             Err(error) => {

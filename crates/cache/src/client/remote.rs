@@ -16,7 +16,7 @@ use lanebreak::{
 
 use super::lease::Lease;
 use super::transport::Transport;
-use crate::ownership::{Member, Permit, Query, Reply};
+use crate::ownership::{Listed, Member, Permit, Query, Reply};
 use crate::{Error, Stats, lock, wire};
 
 /// A batch keeps this much in flight with one server, so that each of its calls can end in time however many
@@ -35,7 +35,9 @@ pub(super) struct Opening {
     /// The address that answered.
     server: SocketAddr,
     response: Bytes,
-    /// Its calls have the same permit.
+    /// Its calls demand of the server what that one did, such as a certificate for the member's name.
+    endpoint: Endpoint,
+    /// The same, with the permit.
     permitted: Endpoint,
     /// The error of an earlier attempt at a removal, which may have run.
     lost: Option<CallError>,
@@ -61,9 +63,13 @@ impl Remote {
         }
     }
 
-    /// Where its name leads. Calls go to the first.
-    pub fn addresses(&self) -> Vec<SocketAddr> {
-        self.choice.addresses()
+    pub fn listed(&self) -> Listed {
+        Listed { member: self.member, addresses: self.choice.addresses() }
+    }
+
+    /// For short calls to one of its addresses, which demand what a call by its name would.
+    pub fn short_calls_at(&self, address: SocketAddr) -> Endpoint {
+        self.transport.short_calls.in_role_at(&self.choice, address)
     }
 
     /// Succeeds if a cache answers. Like any short call, it waits for a restart and remembers an outage.
@@ -84,20 +90,16 @@ impl Remote {
         let call = || async {
             let mut call = short_calls.call(&self.choice, method, list.clone());
             let response = (&mut call).await?;
-            Ok((call.peer().expect("a call that was answered has a peer"), response))
+            let server = call.peer().expect("a call that was answered has a peer");
+            Ok((server, self.transport.endpoint.in_role_of_call(&call), response))
         };
         let answer = match method {
             wire::DELETE | wire::CLEAR => self.change(call).await,
             _ => self.persist(call).await.map(|answer| (answer, None)),
         };
-        let ((server, response), lost) =
+        let ((server, endpoint, response), lost) =
             answer.map_err(|error| if means_outdated(&error) { Error::Moving } else { error.into() })?;
-        Ok(Opening { server, response, permitted: self.transport.endpoint.with_metadata(permit), lost })
-    }
-
-    /// A short call to a server that is no member.
-    pub fn call_another(&self, server: SocketAddr, method: Method, list: Bytes, permit: Permit) -> Call {
-        self.transport.short_calls.with_metadata(wire::encode(&permit)).call(server, method, list)
+        Ok(Opening { server, response, permitted: endpoint.with_metadata(permit), endpoint, lost })
     }
 
     pub async fn exists<K>(self: Arc<Self>, opening: Opening, batch: Batch<K, ()>) -> Answers<bool> {
@@ -147,11 +149,11 @@ impl Remote {
     }
 
     pub async fn set<K>(self: Arc<Self>, opening: Opening, batch: Batch<K, Payload>) -> Answers<()> {
-        let Opening { server, response, .. } = opening;
-        let tickets = self.read(&response, batch.len(), |ticket| Method(u64::from_be_bytes(ticket)))?;
+        let tickets =
+            self.read(&opening.response, batch.len(), |ticket| Method(u64::from_be_bytes(ticket)))?;
         let largest = batch.iter().map(|(_, value)| value.len()).max();
         let stores =
-            batch.into_iter().zip(tickets).map(|((_, value), ticket)| self.store(server, ticket, value));
+            batch.into_iter().zip(tickets).map(|((_, value), ticket)| self.store(&opening, ticket, value));
         Ok(in_window(stores.collect(), largest).await)
     }
 
@@ -181,11 +183,11 @@ impl Remote {
         Ok(response.as_chunks().0.iter().copied().map(read).collect())
     }
 
-    async fn store(&self, server: SocketAddr, ticket: Method, value: Payload) -> Result<(), Error> {
+    async fn store(&self, opening: &Opening, ticket: Method, value: Payload) -> Result<(), Error> {
         if value.is_empty() {
             return Err(Error::EmptyValue);
         }
-        self.change(|| self.transport.endpoint.call(server, ticket, value.clone())).await?;
+        self.change(|| opening.endpoint.call(opening.server, ticket, value.clone())).await?;
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use lanebreak::Service;
 use super::remote::Remote;
 use super::transport::Transport;
 use crate::lock;
-use crate::ownership::{Listed, Survey};
+use crate::ownership::Origin;
 
 /// At least one, sorted by name. An empty service gets one with no name, whose calls fail with the reason why it is empty.
 /// It is the same `Arc` for as long as the members stay.
@@ -40,13 +40,17 @@ impl Servers {
         self.lent_names.get(name).unwrap_or_else(|| self.lent_names.insert(name.into(), name.into()))
     }
 
-    pub fn survey(&self) -> Survey {
-        Survey::new(self.may_change)
+    pub fn origin(&self) -> Origin {
+        match self.service.members().iter().all(|name| name.parse::<SocketAddr>().is_ok()) {
+            _ if self.may_change => Origin::Service,
+            true => Origin::Addresses,
+            false => Origin::Names,
+        }
     }
 
-    pub fn listed(&self, remote: &Remote) -> Listed {
-        let is_replaceable = self.may_change || remote.name.parse::<SocketAddr>().is_err();
-        Listed { member: remote.member, addresses: remote.addresses(), is_replaceable }
+    /// Whether the member's name may come to lead to another server.
+    pub fn is_replaceable(&self, remote: &Remote) -> bool {
+        self.may_change || remote.name.parse::<SocketAddr>().is_err()
     }
 
     pub fn now(&self) -> Remotes {

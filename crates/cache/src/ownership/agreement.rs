@@ -1,18 +1,23 @@
 //! What one round has found: which keys its client may use, and where, for a lease.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use super::view::Seat;
-use super::{LEASE, Member, Permit, Stamp, View};
+use super::view::View;
+use super::{Fact, LEASE, Member, Permit, Seat, Stamp};
+use crate::wire::is_immutable;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Use {
     Read,
-    Change,
+    Store,
+    /// A delete or a clear.
+    Remove,
 }
 
-/// Whether rule 6 applies to a use.
+/// Whether a use needs attestation.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Attesting {
     Required,
@@ -24,9 +29,9 @@ pub enum Attesting {
 pub enum Obstacle {
     /// Its server did not answer.
     Silent,
-    /// Rule 1: the client's view, or some server's, gives it to another.
+    /// The client's view, or some server's, gives it to another.
     Disputed,
-    /// Rules 5 and 6.
+    /// It is being handed over.
     HeldUntil(Duration),
 }
 
@@ -35,109 +40,191 @@ pub enum Obstacle {
 pub struct Agreement {
     pub(super) asked_at: Duration,
     /// The members that answered.
-    pub(super) standings: Vec<Standing>,
-    /// The client's view, and each that some server is in.
-    pub(super) views: Vec<View>,
-    /// The spared servers that answered.
-    pub(super) spared: Vec<(SocketAddr, Permit)>,
-    pub(super) holds: Vec<Hold>,
-    /// From when a round would claim the client's view, if asked to. `None` if every server is in it.
+    pub(super) standings: BTreeMap<Member, Standing>,
+    /// The merged view, under the client's list.
+    pub(super) ours: Arc<View>,
+    /// The views of this cache's servers that differ from it.
+    pub(super) others: Vec<Arc<View>>,
+    /// Those of them that some member has.
+    pub(super) members_others: Vec<Arc<View>>,
+    /// The seats whose servers answered.
+    pub(super) reached: BTreeMap<Seat, (SocketAddr, Permit)>,
+    /// The addresses that answered. Nobody reaches an earlier server there.
+    pub(super) answering: BTreeSet<SocketAddr>,
+    /// The seats that are being handed over, and until when.
+    pub(super) handovers: BTreeMap<Seat, Duration>,
+    /// From when a round would claim the client's view, if asked to. `None` if every server has it.
     pub(super) claimable_at: Option<Duration>,
-    /// The client has neither claimed this view before, nor seen every server in it. Or another has unseated a member that answers.
+    /// The servers have not had the client's list before.
     pub(super) is_unclaimed: bool,
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct Standing {
-    pub member: Member,
+    pub seat: Seat,
     pub permit: Permit,
-    /// It is in some view, and has heard all the news.
-    pub is_informed: bool,
+    /// Its view is the client's, so it needs no help in judging its values.
+    pub is_current: bool,
+    /// It has a view of this cache.
+    pub is_kin: bool,
     pub may_change: bool,
-    /// Rule 6: older values do not count.
+    /// Older values are not attested.
     pub attested_since: Stamp,
-    /// Rule 6.
     pub settling: Option<Settling>,
 }
 
-/// A server may have been given keys less than a handover ago.
+/// The client of a service has yet to see its list for a handover, and so cannot rule out that another server is attested for a key.
 #[derive(Clone, Debug)]
 pub(super) struct Settling {
     pub until: Duration,
-    /// A key that it had in each of these views is not one of them. `None` if no key is known to be settled.
-    pub views: Option<Vec<View>>,
-}
-
-#[derive(Clone, Debug)]
-pub(super) struct Hold {
-    pub until: Duration,
-    /// A view, and those of its seats that could not be told of its end. `None` if the view is no longer known.
-    pub absent: Option<(View, Vec<Seat>)>,
+    /// Another client has ruled it out for the keys that none of these outbids the server for.
+    pub newly_changed: Option<Vec<Seat>>,
 }
 
 impl Agreement {
-    /// Rule 3.
     pub fn holds_at(&self, now: Duration) -> bool {
         now < self.asked_at + LEASE
     }
 
-    /// Whether to have the servers enter the client's view before a change.
+    /// Whether to have the servers take the client's view before a change.
     pub fn calls_for_a_claim(&self, is_disputed: bool, now: Duration) -> bool {
         (is_disputed || self.is_unclaimed) && self.claimable_at.is_some_and(|at| at <= now)
     }
 
-    /// The permit to use `key` at `member`. No key stands for all of that member's.
+    /// Whether every server that answered has all the facts that the client knows.
+    pub fn is_unanimous(&self) -> bool {
+        self.others.is_empty() && self.standings.values().any(|it| it.is_current)
+    }
+
+    /// The permit for an operation that began at `began` to use `key` at `member`. No key stands for all of that member's.
     pub fn admit(
         &self,
         member: Member,
         key: Option<&[u8]>,
-        usage: Use,
-        attesting: Attesting,
-        now: Duration,
+        (usage, attesting): (Use, Attesting),
+        (began, now): (Duration, Duration),
     ) -> Result<Permit, Obstacle> {
-        let standing = self.standings.iter().find(|it| it.member == member).ok_or(Obstacle::Silent)?;
-        let (attested_since, settling) = match attesting {
-            Attesting::Required => (standing.attested_since, standing.settling.as_ref()),
-            Attesting::Waived => (Stamp::default(), None),
-        };
-        let permit = Permit { floor: standing.permit.floor.max(attested_since), ..standing.permit };
-        if usage == Use::Read {
-            return Ok(permit);
+        let standing = self.standings.get(&member).ok_or(Obstacle::Silent)?;
+        let least = if attesting == Attesting::Required { standing.attested_since } else { Stamp::ZERO };
+        let permit = Permit { floor: least, ..standing.permit };
+        if let Some(key) = key.filter(|_| usage == Use::Read) {
+            return Ok(Permit { floor: self.floor(standing, key, least, began)?, ..permit });
         }
         if !standing.may_change {
             // The server's policy gives the better reason.
             return Ok(Permit::default());
         }
-        // An empty seat gives its keys to nobody else.
-        let is_its_seat =
-            |seat: &Seat| seat.run().map_or(seat.member == member, |run| run == standing.permit.run);
-        let gives_it = |view: &View| key.is_some_and(|key| view.owner(key).is_some_and(is_its_seat));
-        let has_answered = |seat: &Seat| self.spared.iter().any(|(_, permit)| Some(permit.run) == seat.run());
-        let disputes = |view: &View| {
-            !view.spared_with(key).all(has_answered) || key.map_or(self.views.len() > 1, |_| !gives_it(view))
+        let disputes = |view: &View| match key {
+            Some(key) => view.owner(key) != Some(standing.seat),
+            None => view.digest != self.ours.digest && view.listed != self.ours.listed,
         };
-        if !standing.is_informed || self.views.iter().any(disputes) {
+        let is_silent = |seat| !self.reached.contains_key(&seat);
+        if !standing.is_kin || self.views().any(disputes) || self.spared_with(key).any(is_silent) {
             return Err(Obstacle::Disputed);
         }
-        let covers = |hold: &&Hold| match (key, &hold.absent) {
-            (Some(key), Some((view, absent))) => {
-                view.spared_with(Some(key)).chain(view.owner(key)).any(|seat| absent.contains(seat))
-            }
-            _ => true,
+        // The owner's view must know every seat that the client will tell.
+        if usage == Use::Remove && key.is_none_or(is_immutable) && !standing.is_current {
+            return Err(Obstacle::Disputed);
+        }
+        if usage == Use::Store && key.is_some_and(is_immutable) {
+            return Ok(permit);
+        }
+        let bid = |seat: &Seat| key.map(|key| seat.member.bid(key));
+        let is_new = |it: &&Settling| {
+            it.newly_changed
+                .as_ref()
+                .is_none_or(|seats| seats.iter().any(|it| bid(it) >= bid(&standing.seat)))
         };
-        let is_new = |it: &&Settling| it.views.as_ref().is_none_or(|views| !views.iter().all(gives_it));
-        let ends = self.holds.iter().filter(covers).map(|hold| hold.until);
-        let end = ends.chain(settling.filter(is_new).map(|it| it.until)).max();
+        let settling = standing.settling.as_ref().filter(|_| attesting == Attesting::Required).filter(is_new);
+        let end = self.end_of_handover(key).max(settling.map(|it| it.until));
         end.filter(|&end| end > now).map_or(Ok(permit), |end| Err(Obstacle::HeldUntil(end)))
     }
 
-    /// Where a `key` that has been admitted must be removed before it is changed.
-    pub fn copies(&self, key: Option<&[u8]>) -> impl Iterator<Item = (SocketAddr, Permit)> {
-        self.spared.iter().copied().filter(move |(_, permit)| {
-            self.views
-                .iter()
-                .flat_map(|view| view.spared_with(key))
-                .any(|seat| seat.run() == Some(permit.run))
+    /// The other servers at which a `key` that has been admitted at `owner` must be removed first.
+    /// Those that cannot be told are given as the facts that must be recorded instead.
+    pub fn copies(
+        &self,
+        owner: Member,
+        key: Option<&[u8]>,
+        usage: Use,
+    ) -> (Vec<(Seat, SocketAddr, Permit)>, Vec<Fact>) {
+        let mut seats: BTreeSet<Seat> = match key {
+            Some(key) if !is_immutable(key) => self.spared_with(Some(key)).collect(),
+            _ if usage == Use::Remove => self.ours.past_owners(key).collect(),
+            _ => BTreeSet::new(),
+        };
+        // A clear goes to each member anyway.
+        seats.retain(|&seat| key.is_some() || !self.ours.lists(seat));
+        let (mut copies, mut missed) = (Vec::new(), Vec::new());
+        let owner = self.standings.get(&owner).map(|it| it.permit.run);
+        for seat in seats {
+            match self.reached.get(&seat) {
+                Some((_, permit)) if Some(permit.run) == owner => {}
+                Some(&(address, permit)) => copies.push((seat, address, permit)),
+                None if self.is_known_empty(seat) => {}
+                None => missed.push(key.map_or(Fact::Cleared(seat), |key| Fact::Deleted(seat, key.into()))),
+            }
+        }
+        (copies, missed)
+    }
+
+    /// Whether the seat is to be cleared of all that it can have taken.
+    fn is_known_empty(&self, seat: Seat) -> bool {
+        let dropped_at = self.ours.facts.get(&Fact::Dropped(seat));
+        let cleared_at = self.ours.date(&Fact::Cleared(seat));
+        self.is_unanimous() && dropped_at.is_some_and(|&at| cleared_at.since(at) > LEASE)
+    }
+
+    fn views(&self) -> impl Iterator<Item = &View> {
+        self.others.iter().chain([&self.ours]).map(|view| &**view)
+    }
+
+    fn spared_with(&self, key: Option<&[u8]>) -> impl Iterator<Item = Seat> {
+        self.views().flat_map(move |view| {
+            view.spared.iter().copied().filter(move |&seat| key.is_none_or(|key| !view.outbids(seat, key)))
         })
+    }
+
+    /// The date before which a reader wants no value of `key`.
+    fn floor(
+        &self,
+        standing: &Standing,
+        key: &[u8],
+        least: Stamp,
+        began: Duration,
+    ) -> Result<Stamp, Obstacle> {
+        if standing.is_current && self.others.is_empty() {
+            return Ok(least);
+        }
+        let (seat, floor) = (standing.seat, self.ours.floor(standing.seat, key, least));
+        let takes_it =
+            |view: &Arc<View>| view.has_dropped(seat) || view.keeps(seat) && view.outbids(seat, key);
+        let is_elsewhere = self.members_others.iter().any(takes_it);
+        // That view's clients may change the key at any time, so only a new look will do.
+        if is_elsewhere && self.asked_at < began {
+            return Err(Obstacle::HeldUntil(began));
+        }
+        if is_immutable(key) {
+            return Ok(floor.max(self.ours.date(&Fact::Deleted(seat, key.into()))));
+        }
+        let floor = if standing.is_kin { floor } else { standing.permit.checked_at };
+        Ok(if is_elsewhere { Stamp::MAX } else { floor })
+    }
+
+    /// When the last lease ends under which a silent server may be used for `key`.
+    fn end_of_handover(&self, key: Option<&[u8]>) -> Option<Duration> {
+        if self.handovers.is_empty() {
+            return None;
+        }
+        let bid = |seat: &Seat| key.map(|key| seat.member.bid(key));
+        let steady = || self.ours.listed.iter().filter(|it| !self.handovers.contains_key(it));
+        let steady = key.and_then(|_| steady().max_by_key(|it| bid(it)));
+        let least = steady.and_then(bid);
+        let contenders = || self.handovers.iter().filter(|(seat, _)| bid(seat) >= least);
+        let is_silent = |seat: &Seat| {
+            !self.reached.contains_key(seat) && seat.address.is_none_or(|it| !self.answering.contains(&it))
+        };
+        let is_held = contenders().map(|(seat, _)| seat).chain(steady).any(is_silent);
+        contenders().map(|(_, &ends)| ends).max().filter(|_| is_held)
     }
 }

@@ -1,263 +1,236 @@
-//! A server's record of views, which says whether it believes a value.
+//! A server's view, which says whether it believes a value.
 //!
-//! Nothing is removed when a view takes keys away, since that would hold up every lookup. A value is judged by its stamp when
-//! it is asked for. What must stay true: a value that has been forgotten is never believed again.
+//! Nothing is removed when a view takes keys away, since that would hold up every lookup. A value is judged by its date when
+//! it is asked for. What must stay true: a value that is void is never believed again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use super::listing::Listing;
-use super::messages::{MAX_VIEWS, Record, Status, Term, Testimony, Update, Version};
-use super::view::Seat;
-use super::{LAPSE_AFTER, LEASE, MAX_SERVERS, Member, Permit, Query, Reply, Run, Stamp, View};
+use serde::{Deserialize, Serialize};
+
+use super::clock::Clock;
+use super::coverage::Coverage;
+use super::messages::{Attestation, Attested, Claim, Kinship, MAX_SILENT, Status};
+use super::view::View;
+use super::{Fact, HANDOVER, LEASE, MAX_SERVERS, Permit, Query, Reply, Run, Seat, Stamp};
 use crate::wire::is_immutable;
 
-/// Each new client fetches them, so a large cache remembers fewer views, but at least two.
-const MAX_SEATS_IN_VIEWS: usize = 1_024;
-/// Beyond either, the values from before the oldest cut are forgotten. They bound the work of a lookup.
-const MAX_CUTS: usize = 64;
-const MAX_RIVALS: usize = 2 * MAX_SERVERS;
-/// How many former members' terms are remembered, so that one which returns brings no old news.
-const MAX_FORMER_MEMBERS: usize = 64;
+/// More than any merge leaves.
+const MAX_FACTS: usize = 16 * MAX_SERVERS;
 
-#[derive(Clone)]
+/// A server's place in its cache. With its [`Dates`], this is all that a successor at its address needs in order to be a witness.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Tenure {
+    pub(super) view: Arc<View>,
+    seats: Vec<Seat>,
+    /// The view has the facts of every list that this address has served since.
+    remembers_since: Stamp,
+}
+
+impl Tenure {
+    pub fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.view, &other.view)
+    }
+}
+
+/// See [`Source`](super::merge::Source).
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Dates {
+    pub active_at: Stamp,
+    pub removed_at: Stamp,
+}
+
+/// What a server must remove, since it had missed a delete or a clear.
+pub enum Removal {
+    /// Its value, if that is older.
+    Key(Box<[u8]>, Stamp),
+    All,
+}
+
+/// Its methods take the time `now` since the server began.
+#[derive(Clone, Default)]
 pub struct Ledger {
-    version: Version,
-    views: Vec<(View, Duration)>,
-    /// With the stamp at which each was last heard.
-    heard: BTreeMap<Run, (Term, Stamp)>,
-    left_behind: BTreeSet<Run>,
-    /// Older values are forgotten.
+    run: Run,
+    clock: Clock,
+    pub tenure: Tenure,
+    pub dates: Dates,
+    is_founder: bool,
+    is_inherited: bool,
+    changed_at: Stamp,
+    offered_at: Stamp,
+    /// Older values are void, whatever later views say.
     floor: Stamp,
-    /// Older values are hidden for good, since a witness left before it had answered.
-    witnessed_since: Stamp,
-    /// Oldest first.
-    cuts: Vec<Cut>,
-    doubts: BTreeMap<Run, Doubt>,
-    is_replaceable: bool,
-    lease_ends: Duration,
-    listing: Listing,
-    /// When it was last spared. It has kept its keys, but others may have had them since.
-    spared_at: Stamp,
-}
-
-/// Of the values from before `at`, those are forgotten for whose keys a rival outbids all of this server's names.
-#[derive(Clone)]
-struct Cut {
-    at: Stamp,
-    names: Vec<Member>,
-    rivals: BTreeSet<Member>,
-}
-
-/// The values from before `at` are hidden until the witness has answered later than `since`.
-#[derive(Clone)]
-struct Doubt {
-    at: Stamp,
-    since: Duration,
+    /// So are older ordinary ones.
+    ordinary_floor: Stamp,
+    handovers: BTreeMap<Seat, Duration>,
+    attested: Attested,
 }
 
 impl Ledger {
-    pub fn new(run: Run) -> Self {
-        let (views, heard, left_behind, floor, cuts, doubts, is_replaceable, lease_ends) = Default::default();
-        let version = Version { run, term: 0, revision: 0 };
-        Self {
-            version,
-            views,
-            heard,
-            left_behind,
-            floor,
-            cuts,
-            doubts,
-            is_replaceable,
-            lease_ends,
-            listing: Listing::default(),
-            spared_at: Stamp::default(),
-            witnessed_since: Stamp::default(),
+    /// `date` is by the wall clock. That orders events only between servers that no client has connected.
+    pub fn new(run: Run, date: Stamp, (tenure, dates): (Tenure, Dates)) -> Self {
+        let mut clock = Clock::default();
+        clock.hear(date.max(dates.active_at).max(dates.removed_at), Duration::ZERO);
+        Self { run, clock, is_inherited: !tenure.view.is_empty(), tenure, dates, ..Self::default() }
+    }
+
+    /// The date of a value that is offered now.
+    pub fn date_offer(&mut self, now: Duration) -> Stamp {
+        self.offered_at = self.clock.tick(now);
+        self.offered_at
+    }
+
+    /// For a delete of `key`, or with none, a clear. A seat that the view does not know of may have missed it.
+    pub fn note_removal(&mut self, key: Option<&[u8]>, now: Duration) {
+        let is_ours = |key| self.tenure.view.owner(key).is_some_and(|it| self.tenure.seats.contains(&it));
+        if key.is_none_or(|key| is_immutable(key) && is_ours(key)) {
+            self.dates.removed_at = self.clock.tick(now);
         }
     }
 
     pub fn is_meant_by(&self, permit: Permit) -> bool {
-        permit.run == self.version.run
+        permit.run == self.run
     }
 
-    /// Whether the holder of `permit` may change `key`, or with none, every key.
-    pub fn allows(&self, permit: Permit, key: Option<&[u8]>) -> bool {
-        let owns = |key| self.views.last().and_then(|(view, _)| view.owner(key)?.run()) == Some(permit.run);
-        self.is_meant_by(permit)
-            && key.is_none_or(owns)
-            && permit.checked_at >= self.spared_at.max(self.witnessed_since)
-            && self.has_kept(key, permit.checked_at)
+    /// Whether the holder of `permit` may change `key`.
+    pub fn allows(&self, permit: Permit, key: &[u8]) -> bool {
+        let view = &self.tenure.view;
+        let has_kept = |seat| view.floor(seat, key, permit.checked_at) == permit.checked_at;
+        view.owner(key).is_some_and(|seat| self.tenure.seats.contains(&seat) && has_kept(seat))
     }
 
-    /// Whether the holder of `permit` may remove any key, since it is about to change that elsewhere.
-    pub fn is_spared_by(&self, permit: Permit) -> bool {
-        self.is_meant_by(permit) && self.is_spared()
+    /// Whether the holder of `permit` may delete `key`, or with none, every key. While the seats are as it found them, it knows
+    /// every server that the removal must reach.
+    pub fn allows_removal(&self, permit: Permit, key: Option<&[u8]>) -> bool {
+        self.changed_at <= permit.checked_at
+            || key.is_some_and(|key| !is_immutable(key) && self.allows(permit, key))
+    }
+
+    /// Whether any key may be removed, by a client that is about to change it elsewhere.
+    pub fn is_spared(&self) -> bool {
+        self.tenure.seats.iter().any(|&seat| self.tenure.view.spares(seat))
     }
 
     pub fn believes(&self, key: &[u8], stored: Stamp) -> bool {
-        let is_witnessed =
-            || stored >= self.witnessed_since && self.doubts.values().all(|doubt| stored >= doubt.at);
-        self.has_kept(Some(key), stored) && (is_immutable(key) || is_witnessed())
+        let Tenure { view, seats, .. } = &self.tenure;
+        let has_kept = |&seat: &Seat| {
+            let is_still_ours = stored > self.changed_at || view.keeps(seat) && !view.outbids(seat, key);
+            is_still_ours && view.floor(seat, key, stored) == stored
+        };
+        let seat = || seats.iter().max_by_key(|seat| seat.member.bid(key));
+        stored >= self.floor
+            && (is_immutable(key) || stored >= self.ordinary_floor && seat().is_none_or(has_kept))
     }
 
-    /// No value from before this is ever believed again.
-    pub fn floor(&self) -> Stamp {
-        self.floor
-    }
-
-    /// `stamp` is later than that of every value and ticket so far.
-    pub fn answer(&mut self, query: Query, may_change: bool, stamp: Stamp, now: Duration) -> Reply {
-        self.is_replaceable |= query.is_replaceable;
-        if query.seen.is_some_and(|seen| (seen.run, seen.term) == (self.version.run, self.version.term)) {
-            query.attestation.into_iter().for_each(|it| self.listing.hear(it, self.version.term, stamp, now));
-            if query.renews && !self.is_spared() && !self.has_lapsed(now) {
-                self.lease_ends = now + LAPSE_AFTER;
-            }
-            if let Some(Testimony { as_of, present, update }) = query.testimony
-                && (may_change || update.is_none())
-                && now.saturating_sub(as_of) < LEASE
-            {
-                let as_of = as_of.min(now);
-                self.call_the_roll(&present, as_of, stamp, now);
-                update.into_iter().for_each(|update| self.update(update, &present, as_of, stamp, now));
-            }
+    pub fn answer(&mut self, query: Query, may_change: bool, now: Duration) -> (Reply, Vec<Removal>) {
+        if may_change {
+            self.clock.hear(query.date, now);
         }
+        let (date, mut removals) = (self.clock.tick(now), Vec::new());
+        let mut is_current = query.seen == Some((self.run, self.tenure.view.digest));
+        if let Some(claim) = query.claim.filter(|_| is_current) {
+            let entered = if may_change { self.enter(claim, date, now) } else { None };
+            (is_current, removals) = (entered.is_some(), entered.unwrap_or_default());
+        }
+        if is_current && query.is_active && may_change {
+            // Not the date of its arrival, which a pause of this server may have put off.
+            (self.dates.active_at, self.is_inherited) =
+                (self.dates.active_at.max(query.date.min(date)), false);
+        }
+        if let Some(attestation) = query.attestation.filter(|_| is_current) {
+            self.hear(attestation, date, now);
+        }
+        let Tenure { view, seats, remembers_since } = &self.tenure;
         let status = Status {
-            version: self.version,
-            stamp,
-            now,
-            has_lapsed: self.has_lapsed(now),
-            spell: self.listing.spell(stamp, now),
+            run: self.run,
+            digest: view.digest,
+            seats: seats.clone(),
             may_change,
+            date,
+            now,
+            active_at: self.dates.active_at,
+            removed_at: self.dates.removed_at,
+            changed_at: self.changed_at,
+            remembers_for: if view.is_empty() { now } else { date.since(*remembers_since) },
+            is_founder: self.is_founder,
+            is_inherited: self.is_inherited,
+            handovers: self.handovers.iter().map(|(&seat, &ends)| (seat, ends)).collect(),
+            attested: self.attested.clone(),
         };
-        Reply { status, record: (query.seen != Some(self.version)).then(|| self.record()) }
+        (Reply { status, view: query.wants_view.then(|| view.clone()) }, removals)
     }
 
-    fn has_lapsed(&self, now: Duration) -> bool {
-        (self.is_replaceable || self.is_spared()) && !self.views.is_empty() && now >= self.lease_ends
-    }
-
-    fn is_spared(&self) -> bool {
-        self.views.last().is_some_and(|(view, _)| view.spares(self.version.run))
-    }
-
-    fn has_kept(&self, key: Option<&[u8]>, since: Stamp) -> bool {
-        let takes = |cut: &Cut| match key {
-            Some(key) => {
-                let ours = cut.names.iter().map(|name| name.bid(key)).max();
-                cut.rivals.iter().any(|rival| Some(rival.bid(key)) >= ours)
+    /// `None` if the claim is refused.
+    fn enter(&mut self, claim: Claim, date: Stamp, now: Duration) -> Option<Vec<Removal>> {
+        let Tenure { view: earlier, seats: earlier_seats, mut remembers_since } = self.tenure.clone();
+        // The facts must be later than the last store of any client that had yet to hear of the earlier view.
+        if self.dates.active_at.since(claim.active_at) > HANDOVER - LEASE {
+            return None;
+        }
+        let view = Arc::new(earlier.with(claim.lineage, &claim.changes));
+        if view.facts.len() > MAX_FACTS || claim.seats.len() > MAX_SERVERS {
+            return None;
+        }
+        if earlier.is_empty() {
+            remembers_since = date.minus(now);
+        } else {
+            if claim.kinship != Kinship::Continues {
+                (self.ordinary_floor, remembers_since) = (date, date);
             }
-            None => true,
-        };
-        since >= self.floor && !self.cuts.iter().rev().take_while(|cut| cut.at > since).any(takes)
-    }
-
-    fn witnesses(&self) -> BTreeSet<Run> {
-        let seated = self.views.last().into_iter().flat_map(|(view, _)| view.runs());
-        seated.filter(|&run| run != self.version.run).collect()
-    }
-
-    /// Rule 4.
-    fn call_the_roll(&mut self, present: &BTreeSet<Run>, as_of: Duration, stamp: Stamp, now: Duration) {
-        let (absent, has_lapsed) = (&self.witnesses() - present, self.has_lapsed(now));
-        let awaited = Vec::from_iter(self.doubts.keys().copied());
-        self.doubts.retain(|run, doubt| !present.contains(run) || as_of < doubt.since);
-        if has_lapsed {
-            self.doubts.extend(absent.iter().map(|&run| (run, Doubt { at: stamp, since: now })));
-        }
-        if has_lapsed || absent.is_empty() {
-            self.lease_ends = self.lease_ends.max(as_of + LAPSE_AFTER);
-        }
-        self.version.revision += u64::from(!self.doubts.keys().eq(&awaited));
-    }
-
-    /// Rule 2.
-    fn update(
-        &mut self,
-        Update { news, heard, enter }: Update,
-        present: &BTreeSet<Run>,
-        as_of: Duration,
-        stamp: Stamp,
-        now: Duration,
-    ) {
-        self.version.revision += 1;
-        if news.has_gaps {
-            self.floor = stamp;
-        }
-        news.views.iter().for_each(|view| self.cut(view, stamp));
-        for (run, term) in heard {
-            let known = self.heard.entry(run).or_default();
-            *known = (known.0.max(term), stamp);
-        }
-        if let Some(view) = enter {
-            let is_another_cache = |ours: &View| ours.lineage != view.lineage && !ours.is_part_of(&view);
-            if self.views.last().is_some_and(|(ours, _)| is_another_cache(ours)) {
-                self.floor = stamp;
+            for seat in view.seats_changed_since(&earlier) {
+                self.handovers.insert(seat, now + HANDOVER);
+                self.changed_at = date;
+                if earlier.lists(seat) {
+                    self.attested.witness_left_at = now;
+                }
             }
-            if view.spares(self.version.run) {
-                self.spared_at = stamp;
+        }
+        if view.listed != earlier.listed {
+            self.attested.unanimous = Coverage::default();
+        }
+        if self.handovers.len() > MAX_FACTS {
+            self.handovers.retain(|_, ends| *ends > now);
+            self.attested.is_settled = false;
+        }
+        // What a seat has missed is told only to the server that has it.
+        if earlier_seats.iter().any(|seat| !claim.seats.contains(seat)) {
+            self.floor = date;
+        }
+        let mut removals = Vec::new();
+        for &seat in &claim.seats {
+            self.floor = self.floor.max(view.date(&Fact::Cleared(seat)));
+            removals.extend(view.deletes_missed_by(seat).map(|(key, date)| Removal::Key(key.into(), date)));
+            if !view.keeps(seat) {
+                self.ordinary_floor = date;
             }
-            self.cut(&view, stamp);
-            self.views.push((view, now));
-            self.version.term += 1;
-            self.left_behind.extend(self.heard.keys());
-            self.lease_ends = self.lease_ends.max(as_of + LAPSE_AFTER);
         }
-        self.left_behind.retain(|run| !present.contains(run));
-        self.trim();
+        if Stamp::ZERO < self.offered_at && self.offered_at < self.floor {
+            (removals, self.offered_at) = (vec![Removal::All], Stamp::ZERO);
+        }
+        self.is_founder =
+            claim.kinship == Kinship::Founds || self.is_founder && view.lineage == earlier.lineage;
+        (self.dates.active_at, self.is_inherited) = (date, false);
+        self.tenure = Tenure { view, seats: claim.seats, remembers_since };
+        Some(removals)
     }
 
-    fn cut(&mut self, view: &View, at: Stamp) {
-        // Whoever could not reach this server has changed none of its keys.
-        let held = |member| self.views.last().and_then(|(ours, _)| ours.seat(member)?.run());
-        let spared = if view.spares(self.version.run) { &view.spared[..] } else { &[] };
-        let (ours, theirs): (Vec<_>, Vec<_>) = (view.seats.iter().chain(spared))
-            .partition(|seat| seat.run().or_else(|| held(seat.member)) == Some(self.version.run));
-        let members = |seats: Vec<&Seat>| Vec::from_iter(seats.iter().map(|seat| seat.member));
-        let cut = Cut { at, names: members(ours), rivals: members(theirs).into_iter().collect() };
-        if cut.names.is_empty() {
-            self.floor = at;
+    fn hear(&mut self, attestation: Attestation, date: Stamp, now: Duration) {
+        let Attested { watched, witnessed, unanimous, is_settled, .. } = &mut self.attested;
+        let (as_of, silent) = (attestation.as_of.min(now), &attestation.silent);
+        *is_settled &= attestation.since <= watched.ends;
+        for (coverage, since, silent) in [
+            (&mut *watched, Some(attestation.since), &[][..]),
+            (witnessed, Some(attestation.witnessed_since), &silent[..silent.len().min(MAX_SILENT)]),
+            (unanimous, attestation.unanimous_since, &[]),
+        ] {
+            if let Some(since) = since.map(|since| since.min(now)) {
+                coverage.cover(since, date.minus(now - since), as_of, silent);
+            }
         }
-        for older in self.cuts.iter_mut().filter(|older| older.names == cut.names) {
-            older.rivals.retain(|rival| !cut.rivals.contains(rival));
-        }
-        self.cuts.push(cut);
-        self.cuts.retain(|cut| !cut.rivals.is_empty() && cut.at > self.floor);
-        while self.cuts.len() > super::bound(MAX_CUTS)
-            || self.cuts.iter().map(|it| it.rivals.len()).sum::<usize>() > MAX_RIVALS
-        {
-            self.floor = self.cuts.remove(0).at;
-        }
-    }
-
-    fn trim(&mut self) {
-        let seats = |views: &[(View, Duration)]| {
-            views.iter().map(|(view, _)| view.seated_or_spared().count()).sum::<usize>()
-        };
-        while self.views.len() > super::bound(MAX_VIEWS)
-            || self.views.len() > 2 && seats(&self.views) > MAX_SEATS_IN_VIEWS
-        {
-            self.views.remove(0);
-        }
-        let witnesses = self.witnesses();
-        // Nobody will ask a witness that has left.
-        for (_, doubt) in self.doubts.extract_if(.., |run, _| !witnesses.contains(run)) {
-            self.witnessed_since = self.witnessed_since.max(doubt.at);
-        }
-        let former = self.heard.iter().filter(|(run, _)| !witnesses.contains(run));
-        let latest_first = BTreeSet::from_iter(former.map(|(&run, &(_, at))| (at, run))).into_iter().rev();
-        for (_, run) in latest_first.skip(super::bound(MAX_FORMER_MEMBERS)) {
-            self.heard.remove(&run);
-            self.left_behind.remove(&run);
-        }
-    }
-
-    fn record(&self) -> Record {
-        Record {
-            views: self.views.clone(),
-            heard: self.heard.iter().map(|(&run, &(term, _))| (run, term)).collect(),
-            left_behind: self.left_behind.clone(),
-            awaited: self.doubts.keys().copied().collect(),
+        if attestation.is_settled && as_of >= watched.began() {
+            *is_settled = true;
+            self.handovers.retain(|_, ends| *ends > now);
         }
     }
 }

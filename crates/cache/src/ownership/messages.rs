@@ -1,123 +1,121 @@
-//! What clients and servers tell each other about views. Every time in them is by the server's clock.
+//! What clients and servers tell each other about views. A `Duration` that is a moment is by the server's monotonic clock.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::listing::{Attestation, Spell};
-use super::{MAX_SERVERS, Run, Stamp, View};
+use super::coverage::Coverage;
+use super::view::{Changes, Digest, Lineage, View};
+use super::{Member, Run, Seat, Stamp};
 
-/// A server that has missed more views than this forgets everything.
-pub const MAX_VIEWS: usize = 16;
-
-/// How many views a server has entered.
-pub type Term = u64;
+/// The most silent members that an attestation names, so that it stays a short message.
+pub const MAX_SILENT: usize = 512;
 
 /// The default only asks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Query {
-    /// The client found this server through a service or a host name, which may also lead to another.
-    pub is_replaceable: bool,
-    /// What the client last saw of this server. The rest counts only if the run and the term are still those.
-    pub seen: Option<Version>,
-    /// By the client's members, the server still has all the keys that its view gives it.
-    pub renews: bool,
+    /// By the client's clock.
+    pub date: Stamp,
+    pub wants_view: bool,
+    /// What the client last saw of this server. The rest counts only if that still holds.
+    pub seen: Option<(Run, Digest)>,
+    pub claim: Option<Claim>,
+    /// The client has the list of the server's view.
+    pub is_active: bool,
     pub attestation: Option<Attestation>,
-    pub testimony: Option<Testimony>,
 }
 
-impl Query {
-    pub fn is_within_limits(&self) -> bool {
-        self.testimony.iter().flat_map(|it| &it.update).all(|Update { news, enter, .. }| {
-            news.views.len() <= MAX_VIEWS
-                && news
-                    .views
-                    .iter()
-                    .chain(enter)
-                    .all(|view| view.seats.len().max(view.spared.len()) <= MAX_SERVERS)
-        })
-    }
-}
-
-/// What a client has found at the other servers.
+/// Has a server take another view. It counts only from a client that may change values.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Testimony {
-    /// None of it is older. After a lease it counts for nothing.
-    pub as_of: Duration,
-    /// They answered, and have entered no view that this server will not have heard of after the `update`.
-    pub present: BTreeSet<Run>,
-    /// It counts only from a client that may change values.
-    pub update: Option<Update>,
+pub struct Claim {
+    pub lineage: Lineage,
+    pub changes: Arc<Changes>,
+    /// Those of this server.
+    pub seats: Vec<Seat>,
+    /// The server's [`Status::active_at`] that the facts reckon with.
+    pub active_at: Stamp,
+    pub kinship: Kinship,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Update {
-    pub news: News,
-    /// The terms up to which the news is complete.
-    pub heard: BTreeMap<Run, Term>,
-    pub enter: Option<View>,
-}
-
-/// The views that others have entered.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct News {
-    pub views: Vec<View>,
-    /// There may have been more, which nobody can tell of.
-    pub has_gaps: bool,
-}
-
+/// How a new view is related to the server's last.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Version {
-    pub run: Run,
-    pub term: Term,
-    /// Of its [`Record`].
-    pub revision: u64,
+pub enum Kinship {
+    Continues,
+    /// The client has found no view of its cache.
+    Founds,
+    /// The server comes from another cache.
+    Adopts,
+}
+
+/// A client's word that the server has missed no fact.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attestation {
+    /// When the client last looked.
+    pub as_of: Duration,
+    /// From when its list has given the server all the keys that it has now.
+    pub since: Duration,
+    /// The same, or earlier if the other members remember.
+    pub witnessed_since: Duration,
+    /// From when it has seen no list but the view's, at any server.
+    pub unanimous_since: Option<Duration>,
+    /// Its list has not changed for a handover.
+    pub is_settled: bool,
+    /// The members that it has not heard for some time, in order.
+    pub silent: Arc<Vec<Member>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reply {
     pub status: Status,
-    /// Unless the client has seen this version.
-    pub record: Option<Record>,
+    pub view: Option<Arc<View>>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
-    pub version: Version,
-    pub stamp: Stamp,
-    pub now: Duration,
-    /// Its lease has run out, so it needs testimony.
-    pub has_lapsed: bool,
-    pub spell: Spell,
+    pub run: Run,
+    pub digest: Digest,
+    pub seats: Vec<Seat>,
     /// The client's role may store, delete or clear.
     pub may_change: bool,
+    pub date: Stamp,
+    pub now: Duration,
+    /// See [`Source`](super::merge::Source).
+    pub active_at: Stamp,
+    pub removed_at: Stamp,
+    /// When its view's seats last changed.
+    pub changed_at: Stamp,
+    /// It knows every list that its address has served in this long.
+    pub remembers_for: Duration,
+    /// It was there when its lineage began.
+    pub is_founder: bool,
+    /// Its view is its predecessor's, and no client has taken that up yet.
+    pub is_inherited: bool,
+    /// The seats that have changed of late, each with the end of its handover.
+    pub handovers: Vec<(Seat, Duration)>,
+    pub attested: Attested,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Record {
-    /// The last views that it entered, and when. It is in the last.
-    pub views: Vec<(View, Duration)>,
-    /// Up to which term it has heard of each other server's views.
-    pub heard: BTreeMap<Run, Term>,
-    /// Those that were silent when it entered a view, and so may have gone on taking changes in the one that it last heard of.
-    pub left_behind: BTreeSet<Run>,
-    /// The witnesses for want of which it hides values.
-    pub awaited: BTreeSet<Run>,
-}
-
-impl Record {
-    pub fn view(&self) -> Option<&View> {
-        self.views.last().map(|(view, _)| view)
-    }
+pub struct Attested {
+    /// By [`Attestation::since`]. A service's clients go by this, since a service may pass to servers that know nothing of these.
+    pub watched: Coverage,
+    /// By [`Attestation::witnessed_since`], for the clients of a fixed list.
+    pub witnessed: Coverage,
+    /// When a member last left. An earlier gap has lost a witness.
+    pub witness_left_at: Duration,
+    /// By [`Attestation::unanimous_since`]. It lets a new client speak for its predecessors, to a server that they could not reach.
+    pub unanimous: Coverage,
+    /// Since the last gap in `watched`, a client has had the same list for a handover.
+    pub is_settled: bool,
 }
 
 /// Goes with each use of a key, and says what the client has checked. No server takes the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Permit {
     pub run: Run,
-    /// A key that the server has forgotten since may not be changed.
+    /// A key that has been elsewhere since may not be changed.
     pub checked_at: Stamp,
-    /// The client wants no older value. It has news that it may not deliver.
+    /// The client wants no older value.
     pub floor: Stamp,
 }

@@ -11,6 +11,33 @@ fn peer(port: u16) -> SocketAddr {
     ([127, 0, 0, 1], port).into()
 }
 
+/// Returns how many entries made way at each go.
+fn insert(store: &mut Store, entry: Box<Entry>) -> Vec<usize> {
+    let (mut unstored, mut slices) = (Some(entry), Vec::new());
+    while let Some(entry) = unstored {
+        let mut evicted = Vec::new();
+        unstored = store.insert(entry, &mut evicted).unwrap();
+        slices.push(evicted.len());
+    }
+    slices
+}
+
+#[test]
+fn a_large_value_evicts_small_ones_in_slices_and_the_tiniest_stay_within_the_capacity() {
+    const CAPACITY: usize = 32 << 20;
+    lanebreak_test_support::in_own_process(|| {
+        let (region, mut store) = (Region::new(ALLOCATOR), Store::new(CAPACITY));
+        for key in (0..200_000_u32).map(u32::to_be_bytes) {
+            insert(&mut store, Entry::new(&key, &"v".into(), 1, Stamp::ZERO));
+        }
+        assert!(region.change().bytes_allocated - region.change().bytes_deallocated < CAPACITY);
+        let slices =
+            insert(&mut store, Entry::new(b"large", &vec![0; 30 << 20].into(), 30 << 20, Stamp::ZERO));
+        assert!(slices.iter().sum::<usize>() > 100_000 && slices.iter().all(|&evicted| evicted <= 1_000));
+        assert!(store.stamp_of(b"large").is_some());
+    });
+}
+
 #[test]
 fn the_store_agrees_with_a_list_kept_in_order_of_use() {
     const CAPACITY: usize = 20_000;
@@ -22,14 +49,14 @@ fn the_store_agrees_with_a_list_kept_in_order_of_use() {
         match random.u8(..5) {
             0 => assert_eq!(store.remove(&key).is_some(), held.is_some()),
             1 | 2 => {
-                assert_eq!(store.get(&key), held.as_ref().map(|(_, value, _)| value));
+                assert_eq!(store.get(&key, |_| true).as_ref(), held.as_ref().map(|(_, value, _)| value));
                 model.extend(held);
             }
             _ => {
                 let value = Bytes::from(vec![random.u8(..); random.usize(1..4_000)]);
-                let entry = Entry::new(&key, &value, value.len());
+                let entry = Entry::new(&key, &value, value.len(), Stamp::ZERO);
                 model.push((key, value, entry.occupied_bytes));
-                store.insert(key.into(), entry).unwrap();
+                insert(&mut store, entry);
                 while model.iter().map(|(.., bytes)| bytes).sum::<usize>() > CAPACITY {
                     model.remove(0);
                     evictions += 1;
@@ -42,7 +69,8 @@ fn the_store_agrees_with_a_list_kept_in_order_of_use() {
 
 #[test]
 fn a_value_is_charged_for_its_whole_buffer_or_moved_to_one_that_fits() {
-    let occupied = |length| Entry::new(b"", &vec![0; length].into(), 1 << 20).occupied_bytes / 1_000;
+    let occupied =
+        |length| Entry::new(b"", &vec![0; length].into(), 1 << 20, Stamp::ZERO).occupied_bytes / 1_000;
     assert_eq!(occupied(1_000_000), 1_048);
     assert_eq!(occupied(600_000), 600);
 }
@@ -55,7 +83,7 @@ fn the_table_gives_back_its_memory_when_many_small_values_make_way_for_a_few_lar
         for (count, value) in [(500_000_u32, vec![1]), (1_000, vec![2; 150_000])] {
             let value = Bytes::from(value);
             for key in (0..count).map(|nth| [nth, count].map(u32::to_be_bytes).concat()) {
-                store.insert(key.clone().into(), Entry::new(&key, &value, 1 << 20)).unwrap();
+                insert(&mut store, Entry::new(&key, &value, 1 << 20, Stamp::ZERO));
             }
         }
         let held = region.change().bytes_allocated - region.change().bytes_deallocated;
@@ -66,8 +94,8 @@ fn the_table_gives_back_its_memory_when_many_small_values_make_way_for_a_few_lar
 #[test]
 fn a_ticket_is_good_once_and_only_where_it_was_issued() {
     let (mut tickets, mut restarted) = (Tickets::default(), Tickets::default());
-    let ticket = tickets.issue(peer(1), b"mine");
-    restarted.issue(peer(1), b"theirs");
+    let ticket = tickets.issue(peer(1), b"mine", Stamp::ZERO);
+    restarted.issue(peer(1), b"theirs", Stamp::ZERO);
     assert_eq!(restarted.redeem(ticket), None);
     assert_eq!(tickets.redeem(ticket).as_deref(), Some(&b"mine"[..]));
     assert_eq!(tickets.redeem(ticket), None);
@@ -79,8 +107,8 @@ fn a_ticket_names_nothing_after_a_restart_though_the_program_seeds_its_generator
         fastrand::seed(42);
         Tickets::default()
     };
-    let (ticket, mut restarted) = (start().issue(peer(1), b"mine"), start());
-    restarted.issue(peer(2), b"theirs");
+    let (ticket, mut restarted) = (start().issue(peer(1), b"mine", Stamp::ZERO), start());
+    restarted.issue(peer(2), b"theirs", Stamp::ZERO);
     assert_eq!(restarted.redeem(ticket), None);
 }
 
@@ -97,7 +125,8 @@ fn a_value_that_came_with_metadata_is_not_left_in_the_larger_buffer() {
     let both = endpoint().handle_others(put).bind("127.0.0.1:0").unwrap();
     // Even an empty envelope takes this value into a buffer of twice its size.
     for metadata_bytes in [None, Some(0), Some(55), Some(7 << 20)] {
-        let (ticket, value) = (lock(&server.0.tickets).issue(peer(1), b"key"), vec![2; VALUE_BYTES]);
+        let (ticket, value) =
+            (lock(&server.0.tickets).issue(peer(1), b"key", Stamp::ZERO), vec![2; VALUE_BYTES]);
         let call = match metadata_bytes {
             // An endpoint would leave this envelope out, but a member need not.
             Some(0) => {
@@ -107,7 +136,8 @@ fn a_value_that_came_with_metadata_is_not_left_in_the_larger_buffer() {
             _ => both.with_metadata(vec![1; metadata_bytes.unwrap_or(0)]).call(both.address(), ticket, value),
         };
         call.wait().unwrap();
-        let (arrived, kept) = (arrivals.recv().unwrap(), lock(&server.0.store).get(b"key").cloned().unwrap());
+        let (arrived, kept) =
+            (arrivals.recv().unwrap(), lock(&server.0.store).get(b"key", |_| true).unwrap());
         assert!(kept == arrived);
         assert_eq!(kept.as_ptr() == arrived.as_ptr(), metadata_bytes.is_none(), "with {metadata_bytes:?}");
         assert_eq!(server.stats().occupied_bytes / 1_000, 1_048);
@@ -117,7 +147,7 @@ fn a_value_that_came_with_metadata_is_not_left_in_the_larger_buffer() {
 #[test]
 fn tickets_that_are_never_redeemed_are_forgotten_oldest_first() {
     let (mut tickets, fit) = (Tickets::default(), tickets::MAX_BYTES / (8 + tickets::OVERHEAD_BYTES));
-    let issue = |number: usize| tickets.issue(peer(number as u16), &number.to_be_bytes());
+    let issue = |number: usize| tickets.issue(peer(number as u16), &number.to_be_bytes(), Stamp::ZERO);
     let issued: Vec<_> = (0..=fit).map(issue).collect();
     assert_eq!(tickets.redeem(issued[0]), None);
     assert_eq!(tickets.redeem(issued[1]).as_deref(), Some(&1_usize.to_be_bytes()[..]));
@@ -126,8 +156,8 @@ fn tickets_that_are_never_redeemed_are_forgotten_oldest_first() {
 #[test]
 fn a_peer_that_offers_without_end_voids_only_its_own_tickets() {
     let mut tickets = Tickets::default();
-    let [own, below, above] = [2, 1, 3].map(|port| tickets.issue(peer(port), b"key"));
-    (0..2 * tickets::MAX_BYTES / 1_000).for_each(|_| _ = tickets.issue(peer(2), &[0; 1_000]));
+    let [own, below, above] = [2, 1, 3].map(|port| tickets.issue(peer(port), b"key", Stamp::ZERO));
+    (0..2 * tickets::MAX_BYTES / 1_000).for_each(|_| _ = tickets.issue(peer(2), &[0; 1_000], Stamp::ZERO));
     assert_eq!([own, below, above].map(|ticket| tickets.redeem(ticket).is_some()), [false, true, true]);
 }
 
@@ -158,7 +188,7 @@ fn a_delete_or_clear_that_is_held_up_until_its_caller_has_given_up_removes_nothi
     let held_up = Handler::blocking(move |request| {
         sender.send(request.deadline()).unwrap();
         sender.send(request.deadline()).unwrap();
-        let reply = cache.write(request);
+        let reply = cache.remove(request);
         sender.send(Instant::now()).unwrap();
         reply
     });
@@ -169,7 +199,7 @@ fn a_delete_or_clear_that_is_held_up_until_its_caller_has_given_up_removes_nothi
         let deadline = steps.recv().unwrap();
         assert!(call.wait().is_err());
         std::thread::sleep(deadline - Instant::now());
-        lock(&server.0.store).insert(b"key"[..].into(), Entry::new(b"key", &"later".into(), 5)).unwrap();
+        insert(&mut lock(&server.0.store), Entry::new(b"key", &"later".into(), 5, Stamp::ZERO));
         assert_eq!(steps.iter().take(2).count(), 2);
         assert_eq!(server.stats().keys, 1);
     }

@@ -11,20 +11,26 @@ use lanebreak::{Handler, Job, Request};
 
 use super::{Reply, lock};
 
-/// The threads end when the handler is dropped. If none can be started, every request is refused.
-pub(super) fn handler(threads: usize, write: impl Fn(Request) -> Reply + Send + Sync + 'static) -> Handler {
+/// Makes handlers that share `threads`. Those end when all is dropped. If none can be started, every request is refused.
+pub(super) fn pool<W: Fn(Request) -> Reply + Send + Sync + 'static>(
+    threads: usize,
+    write: W,
+) -> impl Fn() -> Handler {
     let (write, process) = (Arc::new(write), Process::current());
     let sender = start(threads, write.clone());
     // The endpoint may be bound in a child of `fork`, which has none of its parent's threads.
-    let sender = LazyLock::new(move || {
+    let sender = Arc::new(LazyLock::new(move || {
         if process == Process::current() {
             return sender;
         }
         // One of those may have held the channel's lock.
         std::mem::forget(sender);
         start(threads, write)
-    });
-    Handler::queued(move |job| drop(sender.send(job)))
+    }));
+    move || {
+        let sender = sender.clone();
+        Handler::queued(move |job| drop(sender.send(job)))
+    }
 }
 
 fn start(threads: usize, write: Arc<impl Fn(Request) -> Reply + Send + Sync + 'static>) -> mpsc::Sender<Job> {

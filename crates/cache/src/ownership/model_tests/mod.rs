@@ -3,16 +3,25 @@
 //! Under a service no hit may be stale. Only the tests that say so excuse a value whose writer reached
 //! neither its server nor any witness that was with that when it was stored. `tests/histories.rs` has that as an open bug.
 
+mod losses;
+mod scale;
 mod world;
 
 use std::time::Duration;
 
 use fastrand::Rng;
 
-use self::world::{KEY_COUNT, Roster, SERVERS, Source, World, rosters};
-use super::{Attesting, HEARTBEAT, LEASE};
+use self::world::{KEY_COUNT, Roster, SERVERS, World, rosters};
+use super::{HEARTBEAT, LEASE, Origin};
 
-const SOURCES: [Source; 3] = [Source::Service, Source::Names, Source::Addresses];
+const ORIGINS: [Origin; 3] = [Origin::Service, Origin::Names, Origin::Addresses];
+
+/// The two lowest let four servers reach every bound on what is remembered.
+const BOUNDS: [usize; 3] = [1, 2, usize::MAX];
+
+thread_local! {
+    pub static BOUND: std::cell::Cell<usize> = const { std::cell::Cell::new(usize::MAX) };
+}
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -89,7 +98,7 @@ fn phases(rosters: &[Roster], actors: &[Actor], most_faults: usize) -> Vec<Phase
 
 /// Every history of a first store, `changes` phases that store, and one that reads with one of `last_rosters`.
 fn check_every_history(
-    source: Source,
+    origin: Origin,
     changes: usize,
     most_faults: usize,
     last_rosters: fn(Roster) -> Vec<Roster>,
@@ -114,15 +123,15 @@ fn check_every_history(
     for first in [[Some(0), None, None], [Some(0), Some(1), None], [Some(0), Some(1), Some(2)]] {
         let mut steps = vec![phases(&rosters(), &everybody[..2], most_faults); changes];
         steps.push(phases(&last_rosters(first), &everybody, most_faults));
-        let mut world = World::new(source, 3, first);
-        world.has_excuse = source != Source::Service;
+        let mut world = World::new(origin, 3, first);
+        world.has_excuse = origin != Origin::Service;
         assert_eq!((world.write_all(1), world.read_all(2)), (KEY_COUNT, Ok(KEY_COUNT)));
         let (histories, hits) =
             explore(&world, &steps, most_faults).unwrap_or_else(|error| panic!("from {first:?}\n{error}"));
         println!("from {first:?}: {histories} histories, {hits} hits");
         // Under a service, nothing outlasts the rest with which half of the last phases begin.
         assert!(
-            hits > histories / if source == Source::Service { 4 } else { 2 },
+            hits > histories / if origin == Origin::Service { 4 } else { 2 },
             "it is safe only because it misses"
         );
     }
@@ -130,19 +139,19 @@ fn check_every_history(
 
 #[test]
 fn members_that_change_and_change_back_give_no_stale_hit_under_any_two_faults() {
-    check_every_history(Source::Service, 1, 2, |first| vec![first]);
+    check_every_history(Origin::Service, 1, 2, |first| vec![first]);
 }
 
 #[test]
 fn a_list_of_names_that_changes_and_changes_back_gives_no_stale_hit_without_an_excuse() {
-    check_every_history(Source::Names, 1, 2, |first| vec![first]);
+    check_every_history(Origin::Names, 1, 2, |first| vec![first]);
 }
 
 #[test]
 fn after_a_time_with_no_client_only_the_stores_of_ordinary_keys_wait() {
-    for (attesting, stored_at_once) in [(Attesting::Waived, KEY_COUNT), (Attesting::Required, 0)] {
-        let mut world = World::new(Source::Service, 3, [Some(0), Some(1), Some(2)]);
-        world.attesting = attesting;
+    for (is_immutable, stored_at_once) in [(true, KEY_COUNT), (false, 0)] {
+        let mut world = World::new(Origin::Service, 3, [Some(0), Some(1), Some(2)]);
+        world.is_immutable = is_immutable;
         assert_eq!(world.write_all(1), KEY_COUNT);
         world.now += 2 * LEASE;
         world.round(0, true);
@@ -153,26 +162,31 @@ fn after_a_time_with_no_client_only_the_stores_of_ordinary_keys_wait() {
 #[test]
 #[ignore = "takes minutes"]
 fn no_short_history_gives_a_stale_hit() {
-    for source in [Source::Service, Source::Names] {
-        check_every_history(source, 1, 3, |_| rosters());
-        check_every_history(source, 2, 2, |first| vec![first]);
+    for origin in [Origin::Service, Origin::Names] {
+        check_every_history(origin, 1, 3, |_| rosters());
+        check_every_history(origin, 2, 2, |first| vec![first]);
     }
 }
 
 /// Clients' messages interleave, and each client has cuts of its own.
 ///
 /// If it `is_anchored`, clients also hear of changes at any time or never, but server 1 is always a member that all can reach.
-fn walk(seed: u64, source: Source, is_anchored: bool) -> Result<usize, String> {
-    walk_excusing(seed, source, is_anchored, false)
+fn walk(seed: u64, origin: Origin, is_anchored: bool) -> Result<usize, String> {
+    walk_in(seed, origin, is_anchored, |_| {})
 }
 
-fn walk_excusing(seed: u64, source: Source, is_anchored: bool, lineages: bool) -> Result<usize, String> {
+fn walk_in(
+    seed: u64,
+    origin: Origin,
+    is_anchored: bool,
+    set_up: impl Fn(&mut World),
+) -> Result<usize, String> {
     const CLIENTS: usize = 4;
     let mut random = Rng::with_seed(seed);
     let rosters = Vec::from_iter(rosters().into_iter().filter(|it| it[1].is_some() || !is_anchored));
-    let (mut world, mut hits) = (World::new(source, CLIENTS, rosters[random.usize(..rosters.len())]), 0);
-    world.has_excuse = source != Source::Service && !is_anchored;
-    world.excuses_lineages = lineages;
+    let (mut world, mut hits) = (World::new(origin, CLIENTS, rosters[random.usize(..rosters.len())]), 0);
+    world.has_excuse = origin != Origin::Service && !is_anchored;
+    set_up(&mut world);
     // In some walks faults are rare, and in others they are most of what happens.
     let kinds_of_step = [24, 40, 100][random.usize(..3)];
     for _ in 0..600 {
@@ -195,18 +209,20 @@ fn walk_excusing(seed: u64, source: Source, is_anchored: bool, lineages: bool) -
             15..18 => world.round(client, random.bool()),
             18 => drop(world.write_all(client)),
             19..21 | 90.. => drop(world.write(client, key)),
+            21 if world.has_removals => drop(world.delete(client, key)),
+            22 if world.has_removals && key == 0 => drop(world.clear(client)),
             _ => drop(world.step(client, random.bool(), |count| random.usize(..count))),
         }
         for (client, key) in (0..CLIENTS).flat_map(|client| (0..KEY_COUNT).map(move |key| (client, key))) {
             hits += usize::from(world.read(client, key)?);
         }
     }
-    heals(&mut world, source, rosters[random.usize(..rosters.len())])?;
+    heals(&mut world, origin, rosters[random.usize(..rosters.len())])?;
     Ok(hits)
 }
 
 /// Once the faults have ended, every store succeeds and every client finds it, however long all are idle. Under a service they are for half a lease.
-fn heals(world: &mut World, source: Source, roster: Roster) -> Result<(), String> {
+fn heals(world: &mut World, origin: Origin, roster: Roster) -> Result<(), String> {
     let clients = 0..world.clients.len();
     for client in &mut world.clients {
         client.follow(roster);
@@ -226,7 +242,7 @@ fn heals(world: &mut World, source: Source, roster: Roster) -> Result<(), String
             world.round(client, false);
             counts.push(world.read_all(client)?);
             world.restart_client(client);
-            world.now += if source == Source::Service { LEASE / 2 } else { 1_000 * LEASE };
+            world.now += if origin == Origin::Service { LEASE / 2 } else { 1_000 * LEASE };
         }
     }
     if counts.iter().all(|&count| count == KEY_COUNT) {
@@ -236,65 +252,70 @@ fn heals(world: &mut World, source: Source, roster: Roster) -> Result<(), String
     }
 }
 
-fn check_walks(seeds: std::ops::Range<u64>, source: Source, is_anchored: bool) {
+fn check_walks(seeds: std::ops::Range<u64>, origin: Origin, is_anchored: bool) {
     let hits = seeds.clone().map(|seed| {
-        walk(seed, source, is_anchored).unwrap_or_else(|error| panic!("{source:?}, seed {seed}: {error}"))
+        walk(seed, origin, is_anchored).unwrap_or_else(|error| panic!("{origin:?}, seed {seed}: {error}"))
     });
     assert!(hits.sum::<usize>() > 100 * seeds.count(), "it is safe only because it misses");
 }
 
 #[test]
 fn clients_of_one_source_never_get_a_stale_hit_and_recover_from_any_faults() {
-    check_walks(0..2_000, Source::Service, false);
+    check_walks(0..2_000, Origin::Service, false);
 }
 
 #[test]
 fn clients_of_one_list_of_names_never_get_a_stale_hit_without_an_excuse() {
-    check_walks(0..2_000, Source::Names, false);
+    check_walks(0..2_000, Origin::Names, false);
 }
 
 #[test]
 fn clients_that_disagree_on_all_members_but_one_never_get_a_stale_hit() {
-    SOURCES.into_iter().for_each(|source| check_walks(0..2_000, source, true));
+    ORIGINS.into_iter().for_each(|origin| check_walks(0..2_000, origin, true));
+}
+
+#[test]
+fn no_delete_or_clear_is_undone_whatever_the_kind_of_key_the_bounds_and_the_files() {
+    for seed in 0..3_000 {
+        let mut random = Rng::with_seed(!seed);
+        let (origin, is_immutable, has_files) = (ORIGINS[random.usize(..3)], random.bool(), random.bool());
+        // An immutable value outlives a removal that no server recalls.
+        let is_anchored = is_immutable || origin == Origin::Addresses || random.bool();
+        BOUND.set(BOUNDS[random.usize(..3)]);
+        let set_up = |it: &mut World| {
+            (it.has_removals, it.is_immutable, it.has_files) = (true, is_immutable, has_files)
+        };
+        walk_in(seed, origin, is_anchored, set_up).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
 }
 
 #[test]
 fn a_name_that_passes_from_an_unseated_server_to_another_gives_no_stale_hit() {
-    [3_092, 17_277].into_iter().for_each(|seed| _ = walk(seed, Source::Names, true).unwrap());
-}
-
-#[test]
-fn fixed_lists_that_count_as_two_caches_get_no_stale_hit() {
-    let result = walk(3_535, Source::Addresses, true);
-    for seed in [3_535, 14_452, 21_001, 25_155, 25_252, 25_262] {
-        walk_excusing(seed, Source::Addresses, true, true).unwrap();
-    }
-    let bug = "bug-cache-clients-that-share-no-server-keep-old-values";
-    lanebreak_test_support::expect_failure(bug, "a stale value", || _ = result.unwrap());
+    [3_092, 17_277].into_iter().for_each(|seed| _ = walk(seed, Origin::Names, true).unwrap());
 }
 
 #[test]
 fn a_restarted_server_that_a_cut_off_client_takes_for_a_new_cache_gives_no_stale_hit() {
-    walk(97_272, Source::Names, false).unwrap();
+    walk(97_272, Origin::Names, false).unwrap();
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn many_more_long_histories_give_no_stale_hit() {
-    check_walks(2_000..100_000, Source::Service, true);
-    [Source::Service, Source::Names]
+    check_walks(2_000..100_000, Origin::Service, true);
+    [Origin::Service, Origin::Names]
         .into_iter()
-        .for_each(|source| check_walks(2_000..100_000, source, false));
-    for (source, seed) in (2_000..100_000).flat_map(|seed| [(Source::Names, seed), (Source::Addresses, seed)])
+        .for_each(|origin| check_walks(2_000..100_000, origin, false));
+    for (origin, seed) in (2_000..100_000).flat_map(|seed| [(Origin::Names, seed), (Origin::Addresses, seed)])
     {
-        walk_excusing(seed, source, true, true)
-            .unwrap_or_else(|error| panic!("{source:?}, seed {seed}: {error}"));
+        walk_in(seed, origin, true, |it| it.excuses_lineages = true)
+            .unwrap_or_else(|error| panic!("{origin:?}, seed {seed}: {error}"));
     }
 }
 
 #[test]
 fn a_server_that_fell_silent_beside_an_open_client_is_not_needed_after_a_later_pause() {
-    let mut world = World::new(Source::Names, 2, [Some(0), Some(1), None]);
+    let mut world = World::new(Origin::Names, 2, [Some(0), Some(1), None]);
     assert_eq!(world.write_all(0), KEY_COUNT);
     world.clients[0].cut[1] = true;
     for _ in 0..4 {
@@ -310,16 +331,16 @@ fn a_server_that_fell_silent_beside_an_open_client_is_not_needed_after_a_later_p
 
 #[test]
 fn servers_that_never_met_forget_each_others_keys_once_a_writer_lists_them_all() {
-    let mut world = World::new(Source::Names, 3, [Some(0), None, None]);
+    let mut world = World::new(Origin::Names, 3, [Some(0), None, None]);
     world.clients[1].follow([None, Some(1), None]);
     assert_eq!([0, 1].map(|client| world.write_all(client)), [KEY_COUNT; 2]);
     world.clients[0].follow([Some(0), Some(1), None]);
-    assert_eq!(world.read_all(0), Ok(0));
+    assert_eq!(world.read_all(0), Ok(KEY_COUNT / 2), "only the later writer's values may stay");
 }
 
 #[test]
 fn a_cache_that_grows_while_its_servers_are_silent_keeps_the_values_that_stay() {
-    let mut world = World::new(Source::Names, 3, [Some(0), Some(1), None]);
+    let mut world = World::new(Origin::Names, 3, [Some(0), Some(1), None]);
     assert_eq!(world.write_all(0), KEY_COUNT);
     world.clients[1].follow([Some(0), Some(1), Some(2)]);
     for cut in [[true, true, false, false], [false; SERVERS]] {
@@ -332,21 +353,21 @@ fn a_cache_that_grows_while_its_servers_are_silent_keeps_the_values_that_stay() 
 
 #[test]
 fn a_client_that_cannot_reach_a_server_fails_no_others_stores() {
-    for source in SOURCES {
-        let mut world = World::new(source, 3, [Some(0), Some(1), None]);
+    for origin in ORIGINS {
+        let mut world = World::new(origin, 3, [Some(0), Some(1), None]);
         assert_eq!(world.write_all(0), KEY_COUNT);
         world.clients[0].cut[1] = true;
         for beat in 0..12 {
             world.now += HEARTBEAT;
             world.round(0, false);
-            assert_eq!(world.write_all(1), KEY_COUNT, "{source:?}, beat {beat}");
+            assert_eq!(world.write_all(1), KEY_COUNT, "{origin:?}, beat {beat}");
         }
     }
 }
 
 #[test]
 fn members_that_are_replaced_and_return_with_one_more_within_a_round_give_no_stale_hit() {
-    let mut world = World::new(Source::Service, 3, [Some(0), None, None]);
+    let mut world = World::new(Origin::Service, 3, [Some(0), None, None]);
     assert_eq!(world.write_all(0), KEY_COUNT);
     assert!(world.step(0, false, |_| 0));
     world.clients.iter_mut().for_each(|client| client.follow([None, Some(1), None]));
@@ -365,7 +386,7 @@ fn members_that_are_replaced_and_return_with_one_more_within_a_round_give_no_sta
 #[test]
 fn a_pause_of_under_a_lease_costs_no_value_wherever_it_begins() {
     for (next, restarts) in [(0, false), (1, false), (0, true), (1, true)] {
-        let mut world = World::new(Source::Service, 3, [Some(0), Some(1), None]);
+        let mut world = World::new(Origin::Service, 3, [Some(0), Some(1), None]);
         assert_eq!(world.write_all(0), KEY_COUNT);
         world.now += HEARTBEAT + LEASE * 99 / 100;
         if restarts {
@@ -377,9 +398,9 @@ fn a_pause_of_under_a_lease_costs_no_value_wherever_it_begins() {
 
 #[test]
 fn no_order_of_silences_costs_a_value_while_the_members_stay() {
-    for (seed, source) in (0..3_000).zip(SOURCES.into_iter().cycle()) {
+    for (seed, origin) in (0..3_000).zip(ORIGINS.into_iter().cycle()) {
         let (mut random, mut world) =
-            (Rng::with_seed(seed), World::new(source, 3, [Some(0), Some(1), Some(2)]));
+            (Rng::with_seed(seed), World::new(origin, 3, [Some(0), Some(1), Some(2)]));
         let (clients, mut turns) = (0..random.usize(1..=3), Vec::new());
         assert_eq!(world.write_all(0), KEY_COUNT);
         for is_last in [false; 5].into_iter().chain([true]) {
@@ -396,43 +417,8 @@ fn no_order_of_silences_costs_a_value_while_the_members_stay() {
             assert_eq!(
                 world.read_all(client),
                 Ok(KEY_COUNT),
-                "{source:?}, seed {seed}, client {client} of {clients:?}: {turns:?}"
+                "{origin:?}, seed {seed}, client {client} of {clients:?}: {turns:?}"
             );
         }
-    }
-}
-
-thread_local! {
-    pub static BOUND: std::cell::Cell<usize> = const { std::cell::Cell::new(usize::MAX) };
-}
-
-/// The list stays, and one client runs throughout. Returns whether a server that never restarted has lost a value.
-fn loses_a_value(seed: u64, source: Source, has_silences: bool) -> bool {
-    let (mut random, mut world) = (Rng::with_seed(seed), World::new(source, 3, [Some(0), Some(1), Some(2)]));
-    assert_eq!(world.write_all(0), KEY_COUNT);
-    for _ in 0..6 {
-        world.clients[0].cut = [(); SERVERS].map(|()| has_silences && random.u8(..3) == 0);
-        if random.bool() {
-            world.restart(random.usize(1..3));
-        }
-        for _ in 0..random.usize(1..8) {
-            world.now += HEARTBEAT;
-            world.round(0, true);
-        }
-    }
-    world.clients[0].cut = [false; SERVERS];
-    world.round(0, true);
-    world.read_all(0).unwrap() < KEY_COUNT / 3
-}
-
-/// It records what the six rules lose. No figure should be above 0.
-#[test]
-fn restarts_of_other_servers_cost_values_though_the_list_stays() {
-    for (bound, has_silences) in [1, 2, usize::MAX].into_iter().flat_map(|it| [(it, false), (it, true)]) {
-        BOUND.set(bound);
-        let losses =
-            SOURCES.map(|source| (0..1_000).filter(|&it| loses_a_value(it, source, has_silences)).count());
-        println!("bound {bound}, silences {has_silences}: {losses:?} of 1,000 histories lose values");
-        assert_eq!(losses != [0; 3], has_silences || bound != usize::MAX);
     }
 }

@@ -4,20 +4,21 @@ use std::net::SocketAddr;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use crate::ownership::survey::Round;
+use crate::IMMUTABLE_PREFIX;
 use crate::ownership::*;
 
 pub const SERVERS: usize = 4;
 const NAMES: [Member; 3] = [Member(0), Member(1), Member(2)];
 
-/// One key for each order in which the names can bid.
-static KEYS: LazyLock<Vec<[u8; 1]>> = LazyLock::new(|| {
-    let order =
-        |key: &[u8; 1]| NAMES.map(|name| NAMES.iter().filter(|it| it.bid(key) > name.bid(key)).count());
-    let mut keys = Vec::from_iter((0..=255).map(|byte| [byte]));
-    keys.sort_by_key(order);
-    keys.dedup_by_key(|key| order(key));
-    keys
+/// One ordinary key for each order in which the names can bid, and one immutable key.
+static KEYS: LazyLock<[Vec<Vec<u8>>; 2]> = LazyLock::new(|| {
+    let order = |key: &[u8]| NAMES.map(|name| NAMES.iter().filter(|it| it.bid(key) > name.bid(key)).count());
+    ["", IMMUTABLE_PREFIX].map(|prefix| {
+        let mut keys = Vec::from_iter((0..=255).map(|byte| [prefix.as_bytes(), &[byte]].concat()));
+        keys.sort_by_key(|key| order(key));
+        keys.dedup_by_key(|key| order(key));
+        keys
+    })
 });
 pub const KEY_COUNT: usize = 6;
 
@@ -32,65 +33,34 @@ pub fn rosters() -> Vec<Roster> {
     all.skip(1).collect()
 }
 
-/// Where the clients get their members.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Source {
-    Service,
-    /// A fixed list of them.
-    Names,
-    /// The same, and so exempt from rule 4.
-    Addresses,
-}
-
-impl Source {
-    fn survey(self) -> Survey {
-        Survey::new(self == Self::Service)
-    }
+fn address_of(server: usize) -> SocketAddr {
+    ([10, 0, 0, 1], server as u16).into()
 }
 
 #[derive(Clone, Copy)]
 struct Value {
     version: u32,
     stamp: Stamp,
-    /// Its server, and the witnesses that were in that one's view when it was stored.
+    /// Its server, and the other members that had that one's list when it was stored. One that is excused as silent drops out,
+    /// and so does one that leaves the list.
     guardians: [Option<Run>; SERVERS],
-    /// Whom the client that replaced it had reached.
-    told: Told,
+    /// The client that replaced it had reached one of those.
+    is_told: bool,
     /// That client was of another lineage, and had not reached this server.
     is_replaced_by_another_cache: bool,
 }
 
-#[derive(Clone, Copy)]
-enum Told {
-    Guardian,
-    /// A witness that was across a partition when the value was stored. Only a reader that reaches it too can know.
-    Estranged(Run),
-    Nobody,
-}
-
 #[derive(Clone)]
 struct Server {
+    run: Run,
     ledger: Ledger,
     began: Duration,
-    stamp: u64,
     values: [Option<Value>; KEY_COUNT],
-}
-
-impl Server {
-    fn new(run: u64, began: Duration) -> Self {
-        Self { ledger: Ledger::new(Run(run)), began, stamp: 0, values: [None; _] }
-    }
-
-    fn answer(&mut self, query: Query, may_change: bool, now: Duration) -> Reply {
-        self.stamp += 1;
-        self.ledger.answer(query, may_change, Stamp(self.stamp), now - self.began)
-    }
 }
 
 #[derive(Clone)]
 struct Pass {
     about: u32,
-    round: Round,
     unsent: Vec<(SocketAddr, Query)>,
     replies: Vec<(SocketAddr, Reply)>,
 }
@@ -101,7 +71,7 @@ pub struct Client {
     roster: Roster,
     /// The servers that it cannot reach.
     pub cut: [bool; SERVERS],
-    /// Its members have changed since its last step.
+    /// Its members have changed since its last pass began.
     has_news: bool,
     /// How often they have. A real client, too, knows members that have come back from those that have stayed.
     changes: u32,
@@ -116,19 +86,32 @@ impl Client {
             (self.has_news, self.changes) = (true, self.changes + 1);
         }
     }
+
+    fn ask(&mut self, now: Duration) {
+        let listed = NAMES
+            .into_iter()
+            .zip(self.roster)
+            .filter_map(|(member, server)| Some(Listed { member, addresses: vec![address_of(server?)] }));
+        let unsent = self.survey.ask(listed.collect(), std::mem::take(&mut self.has_news), now);
+        self.pass = Some(Pass { about: self.changes, unsent, replies: Vec::new() });
+    }
 }
 
 #[derive(Clone)]
 pub struct World {
     pub now: Duration,
     pub clients: Vec<Client>,
-    source: Source,
+    origin: Origin,
     /// A stale hit does not count if its writer could tell nobody who knew of its server.
     pub has_excuse: bool,
     /// Nor does it if its writer counted as another cache's.
     pub excuses_lineages: bool,
-    /// Clients waive rule 6 for immutable keys.
-    pub attesting: Attesting,
+    /// The kind of all its keys. An immutable value is made stale only by a delete or clear.
+    pub is_immutable: bool,
+    /// Random walks also delete and clear.
+    pub has_removals: bool,
+    /// A server that restarts finds its predecessor's file.
+    pub has_files: bool,
     servers: [Server; SERVERS],
     runs: u64,
     versions: [u32; KEY_COUNT],
@@ -136,89 +119,119 @@ pub struct World {
 
 impl World {
     /// The last client may only read.
-    pub fn new(source: Source, clients: usize, roster: Roster) -> Self {
+    pub fn new(origin: Origin, clients: usize, roster: Roster) -> Self {
         let client = |number| Client {
             roster,
             is_read_only: number == clients,
-            survey: source.survey(),
+            survey: Survey::new(origin),
             ..Client::default()
         };
-        Self {
-            now: Duration::ZERO,
+        let server =
+            Server { run: Run(0), ledger: Ledger::default(), began: Duration::ZERO, values: [None; _] };
+        let mut world = Self {
+            now: LEASE,
             clients: (1..=clients).map(client).collect(),
-            servers: std::array::from_fn(|run| Server::new(run as u64 + 1, Duration::ZERO)),
-            source,
+            servers: std::array::from_fn(|_| server.clone()),
+            origin,
             has_excuse: false,
             excuses_lineages: false,
-            attesting: Attesting::Required,
-            runs: SERVERS as u64,
+            is_immutable: false,
+            has_removals: false,
+            has_files: false,
+            runs: 0,
             versions: [0; _],
-        }
+        };
+        (0..SERVERS).for_each(|server| world.restart(server));
+        world
     }
 
     pub fn restart(&mut self, server: usize) {
         self.runs += 1;
-        self.servers[server] = Server::new(self.runs, self.now);
+        let (run, Ledger { tenure, dates, .. }) = (Run(self.runs), self.servers[server].ledger.clone());
+        let inherited = if self.has_files { (tenure, dates) } else { Default::default() };
+        let ledger = Ledger::new(run, Stamp(self.now.as_nanos() as u64), inherited);
+        self.servers[server] = Server { run, ledger, began: self.now, values: [None; _] };
     }
 
     pub fn restart_client(&mut self, client: usize) {
         let Client { is_read_only, roster, cut, .. } = self.clients[client];
         self.clients[client] =
-            Client { is_read_only, roster, cut, survey: self.source.survey(), ..Client::default() };
+            Client { is_read_only, roster, cut, survey: Survey::new(self.origin), ..Client::default() };
     }
 
-    /// Time passes, in which these clients run but none of their messages arrive. The others are paused.
+    /// Time passes, in which these clients run a round at each heartbeat. The others are paused.
     pub fn wait(&mut self, time: Duration, running: &[usize]) {
         let end = self.now + time;
-        while self.now < end {
-            self.now = end.min(self.now + HEARTBEAT);
-            for &client in running {
-                let Client { survey, has_news, .. } = &mut self.clients[client];
-                survey.keep_vigil(!std::mem::take(has_news), self.now);
-            }
+        while self.now + HEARTBEAT <= end {
+            self.now += HEARTBEAT;
+            running.iter().for_each(|&client| self.round(client, false));
         }
+        self.now = end.max(self.now);
     }
 
     /// Takes a client's round one message further, or begins one. Returns whether it goes on.
     pub fn step(&mut self, client: usize, wants_claim: bool, choose: impl FnOnce(usize) -> usize) -> bool {
-        self.now += Duration::from_nanos(1);
-        let (client, now) = (&mut self.clients[client], self.now);
-        client.survey.keep_vigil(!std::mem::take(&mut client.has_news), now);
-        let (about, round, step) = match client.pass.take() {
+        self.step_for(client, Errand { wants_claim, missed: Vec::new() }, choose)
+    }
+
+    fn step_for(&mut self, index: usize, errand: Errand, choose: impl FnOnce(usize) -> usize) -> bool {
+        self.now += Duration::from_micros(1);
+        let (client, now) = (&mut self.clients[index], self.now);
+        match client.pass.take() {
             None => {
-                let listed = NAMES.into_iter().zip(client.roster).filter_map(|(member, server)| {
-                    let addresses = vec![([10, 0, 0, 1], server? as u16).into()];
-                    Some(Listed { member, addresses, is_replaceable: self.source != Source::Addresses })
-                });
-                let (round, step) = client.survey.begin(listed.collect(), wants_claim, now);
-                (client.changes, round, step)
+                client.survey.begin_round(errand);
+                client.ask(now);
             }
-            Some(mut pass) if pass.unsent.is_empty() => {
-                let step = client.survey.hear(&mut pass.round, pass.replies, now);
-                (pass.about, pass.round, step)
-            }
+            Some(pass) if pass.unsent.is_empty() => match client.survey.hear(pass.replies, now) {
+                Some(agreement) => client.agreement = Some((pass.about, agreement)),
+                None => client.ask(now),
+            },
             Some(mut pass) => {
                 let (address, query) = pass.unsent.swap_remove(choose(pass.unsent.len()));
-                let server = usize::from(address.port());
+                let (server, may_change) = (usize::from(address.port()), !client.is_read_only);
                 if !client.cut[server] {
-                    pass.replies
-                        .push((address, self.servers[server].answer(query, !client.is_read_only, now)));
+                    pass.replies.push((address, self.answer(server, query, may_change)));
                 }
-                client.pass = Some(pass);
-                return true;
+                self.clients[index].pass = Some(pass);
             }
-        };
-        match step {
-            Step::Ask(unsent) => client.pass = Some(Pass { about, round, unsent, replies: Vec::new() }),
-            Step::Done(agreement) => client.agreement = Some((about, agreement)),
         }
-        client.pass.is_some()
+        self.clients[index].pass.is_some()
+    }
+
+    fn answer(&mut self, server: usize, query: Query, may_change: bool) -> Reply {
+        let keys = &KEYS[usize::from(self.is_immutable)];
+        let Server { ledger, began, values, .. } = &mut self.servers[server];
+        for member in query.attestation.iter().flat_map(|it| it.silent.iter()) {
+            let silent = ledger.tenure.view.seat_of(*member).and_then(|seat| seat.address);
+            for (value, silent) in values.iter_mut().flatten().zip(silent.into_iter().cycle()) {
+                value.guardians[usize::from(silent.port())] = None;
+            }
+        }
+        let (reply, removals) = ledger.answer(query, may_change, self.now - *began);
+        let is_member =
+            |other| ledger.tenure.view.listed.iter().any(|it| it.address == Some(address_of(other)));
+        for other in (0..SERVERS).filter(|&other| other != server && !is_member(other)) {
+            values.iter_mut().flatten().for_each(|value| value.guardians[other] = None);
+        }
+        for removal in removals {
+            match removal {
+                Removal::All => *values = [None; _],
+                Removal::Key(key, date) => {
+                    values[keys.iter().position(|it| **it == *key).unwrap()].take_if(|it| it.stamp < date);
+                }
+            }
+        }
+        reply
     }
 
     /// Ends the round that is under way, and runs another.
     pub fn round(&mut self, client: usize, wants_claim: bool) {
+        self.round_for(client, Errand { wants_claim, missed: Vec::new() });
+    }
+
+    fn round_for(&mut self, client: usize, errand: Errand) {
         for _ in 0..=usize::from(self.clients[client].pass.is_some()) {
-            while self.step(client, wants_claim, |_| 0) {}
+            while self.step_for(client, errand.clone(), |_| 0) {}
         }
     }
 
@@ -227,105 +240,186 @@ impl World {
         agreement.as_ref().filter(|(about, it)| about == changes && it.holds_at(self.now)).map(|(_, it)| it)
     }
 
-    fn reached(&self, client: usize) -> Vec<Run> {
-        self.agreement(client).iter().flat_map(|it| &it.standings).map(|it| it.permit.run).collect()
+    fn key(&self, key: usize) -> &'static [u8] {
+        &KEYS[usize::from(self.is_immutable)][key]
     }
 
-    fn admit(&self, client: usize, key: usize, usage: Use) -> Result<(usize, Permit), Obstacle> {
+    /// A client's members, by their bids. The owner is the last.
+    fn bidders(&self, client: usize, key: usize) -> Vec<(Member, usize)> {
         let members = NAMES.into_iter().zip(self.clients[client].roster);
         let mut members = Vec::from_iter(members.filter_map(|(member, server)| Some((member, server?))));
-        members.sort_by_key(|(member, _)| member.bid(&KEYS[key]));
-        let at = |(member, server): (Member, usize)| {
-            let agreement = self.agreement(client).filter(|_| !self.clients[client].cut[server]);
-            Ok((
-                server,
-                agreement.ok_or(Obstacle::Silent)?.admit(
-                    member,
-                    Some(&KEYS[key]),
-                    usage,
-                    self.attesting,
-                    self.now,
-                )?,
-            ))
-        };
+        members.sort_by_key(|(member, _)| member.bid(self.key(key)));
+        members
+    }
+
+    pub fn owner(&self, client: usize, key: usize) -> usize {
+        self.bidders(client, key).pop().unwrap().1
+    }
+
+    fn admit_at(
+        &self,
+        client: usize,
+        (member, server): (Member, usize),
+        key: Option<&[u8]>,
+        usage: Use,
+    ) -> Admitted {
+        let agreement = self.agreement(client).filter(|_| !self.clients[client].cut[server]);
+        let attesting =
+            if self.is_immutable && key.is_some() { Attesting::Waived } else { Attesting::Required };
+        let permit = agreement.ok_or(Obstacle::Silent)?.admit(
+            member,
+            key,
+            (usage, attesting),
+            (self.now, self.now),
+        )?;
+        Ok((member, server, permit))
+    }
+
+    fn admit(&self, client: usize, key: usize, usage: Use) -> Admitted {
+        let (mut members, at) =
+            (self.bidders(client, key), |it| self.admit_at(client, it, Some(self.key(key)), usage));
         let owner = members.pop().unwrap();
         // A batch may have placed its keys by earlier members.
-        let mut elsewhere = members.into_iter().filter(|_| usage == Use::Change).map(at);
+        let mut elsewhere = members.into_iter().filter(|_| usage != Use::Read).map(at);
         elsewhere.find(Result::is_ok).unwrap_or_else(|| at(owner))
     }
 
     /// Whether `key` is a hit, by the agreement that the client has. An error if the hit is stale.
     pub fn read(&self, client: usize, key: usize) -> Result<bool, String> {
-        let Ok((index, permit)) = self.admit(client, key, Use::Read) else { return Ok(false) };
+        // A client that is told to look anew may find what it has found before, if that was just now.
+        let mut now = self.now;
+        if let Some(agreement) =
+            self.agreement(client).filter(|it| now - it.asked_at < Duration::from_micros(10))
+        {
+            now = agreement.asked_at;
+        }
+        let (member, index) = self.bidders(client, key).pop().unwrap();
+        let attesting = if self.is_immutable { Attesting::Waived } else { Attesting::Required };
+        let agreement = self.agreement(client).filter(|_| !self.clients[client].cut[index]);
+        let admit =
+            |it: &Agreement| it.admit(member, Some(self.key(key)), (Use::Read, attesting), (now, now)).ok();
+        let Some(permit) = agreement.and_then(admit) else { return Ok(false) };
         let Server { ledger, values, .. } = &self.servers[index];
-        let counts = |it: &Value| it.stamp >= permit.floor && ledger.believes(&KEYS[key], it.stamp);
-        let could_know = |value: Value| match value.told {
-            _ if self.excuses_lineages && value.is_replaced_by_another_cache => false,
-            _ if !self.has_excuse => true,
-            Told::Guardian => true,
-            Told::Estranged(run) => self.reached(client).contains(&run),
-            Told::Nobody => false,
+        let counts = |it: &Value| it.stamp >= permit.floor && ledger.believes(self.key(key), it.stamp);
+        let is_excused = |value: Value| {
+            self.excuses_lineages && value.is_replaced_by_another_cache || self.has_excuse && !value.is_told
         };
         match values[key].filter(|value| ledger.is_meant_by(permit) && counts(value)) {
-            Some(value) if value.version != self.versions[key] && could_know(value) => {
+            Some(value) if value.version != self.versions[key] && !is_excused(value) => {
                 Err(format!("server {index} gave client {client} a stale value of key {key}"))
             }
             value => Ok(value.is_some()),
         }
     }
 
-    /// Whether `key` is stored, by the agreement that the client has.
-    pub fn write(&mut self, client: usize, key: usize) -> bool {
-        let Ok((index, permit)) = self.admit(client, key, Use::Change) else { return false };
-        for (address, permit) in Vec::from_iter(self.agreement(client).unwrap().copies(Some(&KEYS[key]))) {
-            let spared = usize::from(address.port());
-            if self.clients[client].cut[spared] || !self.servers[spared].ledger.is_spared_by(permit) {
-                return false;
-            }
-            self.servers[spared].values[key] = None;
+    /// Removes `key`, or every key, at the servers other than `member`. Gives what silent ones miss, unless one refuses.
+    fn remove_copies(
+        &mut self,
+        client: usize,
+        member: Member,
+        key: Option<usize>,
+        usage: Use,
+    ) -> Option<Vec<Fact>> {
+        let (copies, missed) = self.agreement(client)?.copies(member, key.map(|key| self.key(key)), usage);
+        for (_, address, permit) in copies {
+            self.remove_at(client, address.port().into(), permit, key).then_some(())?;
         }
-        if !self.servers[index].ledger.allows(permit, Some(&KEYS[key])) {
+        Some(missed)
+    }
+
+    fn remove_at(&mut self, client: usize, server: usize, permit: Permit, key: Option<usize>) -> bool {
+        let name = key.map(|key| self.key(key));
+        let Server { ledger, values, began, .. } = &mut self.servers[server];
+        let Client { cut, is_read_only, .. } = self.clients[client];
+        if cut[server] || is_read_only || !ledger.is_meant_by(permit) || !ledger.allows_removal(permit, name)
+        {
             return false;
         }
-        let reached = self.reached(client);
-        let replies = self.servers.each_mut().map(|it| it.answer(Query::default(), false, self.now));
-        let views = replies.each_ref().map(|it| (it.status.version.run, it.record.as_ref().unwrap().view()));
-        let ours = views[index].1.unwrap();
-        for (server, (run, view)) in self.servers.iter_mut().zip(views) {
-            let Some(value) = server.values[key].as_mut().filter(|it| it.version == self.versions[key])
-            else {
-                continue;
-            };
-            value.is_replaced_by_another_cache =
-                view.unwrap().lineage != ours.lineage && !reached.contains(&run);
-            value.told = if view
-                .unwrap()
-                .runs()
-                .any(|run| reached.contains(&run) && value.guardians.contains(&Some(run)))
-            {
-                Told::Guardian
-            } else {
-                view.unwrap().runs().find(|run| reached.contains(run)).map_or(Told::Nobody, Told::Estranged)
-            };
+        match key {
+            Some(key) => values[key] = None,
+            None => *values = [None; _],
         }
-        let guardians =
-            views.map(|(run, view)| ours.runs().find(|&seated| seated == run && view == Some(ours)));
-        let server = &mut self.servers[index];
-        self.versions[key] += 1;
-        server.stamp += 1;
-        server.values[key] = Some(Value {
-            version: self.versions[key],
-            stamp: Stamp(server.stamp),
-            guardians,
-            told: Told::Nobody,
-            is_replaced_by_another_cache: false,
-        });
+        ledger.note_removal(name, self.now - *began);
         true
+    }
+
+    fn record(&mut self, client: usize, missed: Vec<Fact>) -> bool {
+        missed.is_empty() || {
+            self.round_for(client, Errand { wants_claim: true, missed });
+            self.agreement(client).is_some_and(Agreement::is_unanimous)
+        }
+    }
+
+    /// Makes the values of `key` stale, since `client` has changed it.
+    fn outdate(&mut self, client: usize, key: usize) {
+        let agreement = self.agreement(client).unwrap();
+        let (reached, lineage) =
+            (Vec::from_iter(agreement.reached.values().map(|it| it.1.run)), agreement.ours.lineage);
+        for Server { run, ledger, values, .. } in &mut self.servers {
+            if let Some(value) = values[key].as_mut().filter(|it| it.version == self.versions[key]) {
+                value.is_replaced_by_another_cache =
+                    ledger.tenure.view.lineage != lineage && !reached.contains(run);
+                value.is_told = value.guardians.iter().flatten().any(|run| reached.contains(run));
+            }
+        }
+        self.versions[key] += 1;
+    }
+
+    /// Whether `key` is stored, by the agreement that the client has.
+    pub fn write(&mut self, client: usize, key: usize) -> bool {
+        self.now += Duration::from_micros(1);
+        let Ok((member, index, permit)) = self.admit(client, key, Use::Store) else { return false };
+        let is_alone = self.remove_copies(client, member, Some(key), Use::Store).is_some();
+        let ledger = &self.servers[index].ledger;
+        if !is_alone || !ledger.is_meant_by(permit) || !ledger.allows(permit, self.key(key)) {
+            return false;
+        }
+        let listed = &ledger.tenure.view.listed;
+        let guardians = std::array::from_fn(|other| {
+            let Server { run, ledger, .. } = &self.servers[other];
+            let is_member =
+                listed.iter().any(|seat| seat.address.is_some_and(|it| usize::from(it.port()) == other));
+            (is_member && ledger.tenure.view.listed == *listed).then_some(*run)
+        });
+        if !self.is_immutable {
+            self.outdate(client, key);
+        }
+        let Server { ledger, values, began, .. } = &mut self.servers[index];
+        let (version, stamp) = (self.versions[key], ledger.date_offer(self.now - *began));
+        values[key] =
+            Some(Value { version, stamp, guardians, is_told: false, is_replaced_by_another_cache: false });
+        true
+    }
+
+    /// Whether `key` is deleted, by the agreement that the client has.
+    pub fn delete(&mut self, client: usize, key: usize) -> bool {
+        self.now += Duration::from_micros(1);
+        let Ok((member, index, permit)) = self.admit(client, key, Use::Remove) else { return false };
+        let Some(missed) = self.remove_copies(client, member, Some(key), Use::Remove) else { return false };
+        let is_deleted = self.remove_at(client, index, permit, Some(key)) && self.record(client, missed);
+        if is_deleted {
+            self.outdate(client, key);
+        }
+        is_deleted
+    }
+
+    /// Whether the cache is cleared, by the agreement that the client has.
+    pub fn clear(&mut self, client: usize) -> bool {
+        self.now += Duration::from_micros(1);
+        let members =
+            self.bidders(client, 0).into_iter().map(|it| self.admit_at(client, it, None, Use::Remove));
+        let Ok(members) = members.collect::<Result<Vec<_>, _>>() else { return false };
+        let Some(missed) = self.remove_copies(client, members[0].0, None, Use::Remove) else { return false };
+        let is_cleared =
+            members.iter().all(|&(_, server, permit)| self.remove_at(client, server, permit, None))
+                && self.record(client, missed);
+        (0..KEY_COUNT).filter(|_| is_cleared).for_each(|key| self.outdate(client, key));
+        is_cleared
     }
 
     /// Reads every key as a real client does, and counts the hits.
     pub fn read_all(&mut self, client: usize) -> Result<usize, String> {
-        if self.agreement(client).is_none() {
+        if self.agreement(client).is_none_or(|it| !it.others.is_empty()) {
             self.round(client, false);
         }
         (0..KEY_COUNT).map(|key| self.read(client, key).map(usize::from)).sum()
@@ -335,7 +429,7 @@ impl World {
     pub fn write_all(&mut self, client: usize) -> usize {
         self.round(client, true);
         let left = Vec::from_iter((0..KEY_COUNT).filter(|&key| !self.write(client, key)));
-        let obstacle = left.iter().filter_map(|&key| self.admit(client, key, Use::Change).err()).max();
+        let obstacle = left.iter().filter_map(|&key| self.admit(client, key, Use::Store).err()).max();
         if let Some(Obstacle::HeldUntil(end)) = obstacle {
             self.wait(end - self.now, &[client]);
             self.round(client, true);
@@ -343,3 +437,5 @@ impl World {
         KEY_COUNT - left.into_iter().filter(|&key| !self.write(client, key)).count()
     }
 }
+
+type Admitted = Result<(Member, usize, Permit), Obstacle>;

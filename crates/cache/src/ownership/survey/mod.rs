@@ -1,26 +1,30 @@
 //! A client's part: it asks every server that it knows of, and tells each what the others have said.
 //!
-//! A *round* is made of *passes*, each of which asks all of them at once. It ends with a pass that finds no new server, no new term
-//! and nothing to tell, so its answers were all true at one moment. Usually that is the first.
+//! A *round* is made of *passes*, each of which asks all of them at once. It ends with a pass during which no server's seats have
+//! changed, and after which there is nothing to tell. Usually that is the first.
+//!
+//! What must stay true: a pass takes time in proportion to the servers, for each different view that they have.
 
-mod known;
-mod outcome;
+mod census;
+mod testimony;
+mod vigil;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use self::known::Known;
-use super::listing::{Attestation, Vigil};
-use super::messages::{News, Record, Term, Testimony, Update};
-use super::view::{Lineage, Seat};
-use super::{Agreement, HANDOVER, HEARTBEAT, LEASE, Member, Query, Reply, Run, View};
+use self::census::{Answer, Census};
+use self::testimony::Testimony;
+use self::vigil::Vigil;
+use super::agreement::{Settling, Standing};
+use super::clock::Clock;
+use super::messages::{Attestation, Claim, Kinship, Status};
+use super::view::{Digest, View};
+use super::{Agreement, Fact, LEASE, Member, Permit, Query, Reply, Run, Seat, Stamp};
 
-/// Only other clients' claims can make a round this long.
-const MAX_PASSES: u64 = 16;
-
-/// A member that is silent for this long loses its seat, so that the others no longer need it as a witness.
-const UNSEAT_AFTER: Duration = HEARTBEAT.saturating_mul(3);
+/// Only other clients' claims can make a round this long. In its second half, this client claims no more.
+const MAX_PASSES: u32 = 16;
 
 /// A member, as the client's list or service has it.
 #[derive(Clone, Debug)]
@@ -28,364 +32,315 @@ pub struct Listed {
     pub member: Member,
     /// Calls go to the first. Other clients' may go to the others.
     pub addresses: Vec<SocketAddr>,
-    /// See [`Query::is_replaceable`].
-    pub is_replaceable: bool,
 }
 
-/// Whom to ask. An address that is not a member's may have passed to a server of another cache, so only one run counts there.
-type Parties = BTreeMap<SocketAddr, Option<Run>>;
+/// Where a client gets its members.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Origin {
+    #[default]
+    Service,
+    /// A fixed list with some host's name.
+    Names,
+    /// A fixed list of addresses.
+    Addresses,
+}
 
-/// What a client remembers between rounds.
+/// What a round is for, beside its agreement.
+#[derive(Clone, Default)]
+pub struct Errand {
+    /// The client is about to change values.
+    pub wants_claim: bool,
+    /// The deletes and clears that some servers have missed.
+    pub missed: Vec<Fact>,
+}
+
+/// Its times are by the client's monotonic clock.
 #[derive(Clone, Default)]
 pub struct Survey {
-    /// A fixed list attests too, but needs no attestation.
-    is_of_service: bool,
+    origin: Origin,
+    clock: Clock,
     vigil: Vigil,
-    known: BTreeMap<Run, Known>,
-    /// The last round's members, and those that had yet to hear that they are none.
-    parties: Parties,
-    /// The last view that this client claimed, or found every server in.
-    claimed: Option<View>,
-    silent_since: BTreeMap<Member, Duration>,
-    passes: u64,
-}
-
-#[derive(Clone)]
-pub struct Round {
     listed: Vec<Listed>,
-    /// The client is about to change values.
-    wants_claim: bool,
+    /// When each member last answered.
+    heard_at: BTreeMap<Member, Duration>,
+    /// The last merged view, once a server of this cache has been found.
+    remembered: Arc<View>,
+    /// The list that this client last claimed, or found at every server.
+    agreed: Vec<Seat>,
+    /// The servers that were last found in use under another list.
+    dissenters: Vec<Run>,
+
+    // The round.
+    errand: Errand,
+    passes: u32,
     is_claiming: bool,
-    /// All that have been asked.
-    parties: Parties,
-    answering: BTreeMap<SocketAddr, Run>,
-    /// Those that have had a renewal or testimony.
-    confirmed: BTreeSet<Run>,
-    /// Those that have been found in the client's view. One that leaves it again was claimed by another client, which stands.
-    entered: BTreeSet<Run>,
-    view: View,
-    first_pass: u64,
-    began: Duration,
-    pass_began: Duration,
-}
+    attested: BTreeSet<Run>,
+    /// The addresses to ask beside the members', since they may have servers of this cache.
+    others: BTreeSet<SocketAddr>,
+    /// Those that have been silent in this round.
+    given_up: BTreeSet<SocketAddr>,
 
-pub enum Step {
-    Ask(Vec<(SocketAddr, Query)>),
-    Done(Agreement),
-}
-
-/// What one server has yet to hear.
-#[derive(Default)]
-struct Tidings {
-    news: News,
-    /// Those that the news comes from, with their terms.
-    tellers: BTreeMap<Run, Term>,
+    // The last pass.
+    asked_at: Duration,
+    asked_on: Stamp,
+    ended_at: Duration,
+    answers: BTreeMap<SocketAddr, Answer>,
+    views: BTreeMap<Digest, Arc<View>>,
+    /// A server to ask for each view that the client lacks.
+    lacking: BTreeMap<Digest, SocketAddr>,
+    census: Census,
+    /// Empty unless the census is of the last pass and the present list.
+    testimonies: BTreeMap<Member, Arc<Testimony>>,
 }
 
 impl Survey {
-    pub fn new(is_of_service: bool) -> Self {
-        Self { is_of_service, ..Self::default() }
+    pub fn new(origin: Origin) -> Self {
+        Self { origin, ..Self::default() }
     }
 
-    /// See [`Vigil::keep`].
-    pub fn keep_vigil(&mut self, has_same_members: bool, now: Duration) {
-        self.vigil.keep(has_same_members, now);
+    pub fn begin_round(&mut self, errand: Errand) {
+        (self.errand, self.passes, self.is_claiming) = (errand, 0, false);
+        self.attested.clear();
+        self.given_up.clear();
     }
 
-    /// Takes the members' addresses as they are amid a round.
-    pub fn note_moves(&mut self, listed: &[Listed], now: Duration) {
-        self.vigil.note_moves(listed, now);
-    }
-
-    pub fn begin(&mut self, listed: Vec<Listed>, wants_claim: bool, now: Duration) -> (Round, Step) {
-        self.vigil.note_addresses(&listed, now);
-        let mut parties = self.parties.clone();
-        parties.extend(listed.iter().flat_map(|it| &it.addresses).map(|&address| (address, None)));
-        let answering = self.parties.iter().filter_map(|(&address, &run)| Some((address, run?))).collect();
-        let mut round = Round {
-            listed,
-            wants_claim,
-            is_claiming: false,
-            parties,
-            answering,
-            confirmed: BTreeSet::new(),
-            entered: BTreeSet::new(),
-            view: View::default(),
-            first_pass: self.passes,
-            began: now,
-            pass_began: now,
-        };
-        let addresses = Vec::from_iter(round.parties.keys().copied());
-        let step = self.ask(&mut round, addresses, BTreeMap::new(), now);
-        (round, step)
-    }
-
-    /// Takes the replies to a pass. Whoever gave none is not asked again in this round.
-    pub fn hear(&mut self, round: &mut Round, replies: Vec<(SocketAddr, Reply)>, now: Duration) -> Step {
-        self.passes += 1;
-        if self.passes - round.first_pass > MAX_PASSES {
-            return Step::Done(Agreement::default());
+    /// Begins a pass. `listed` must have been read before `now`, and `has_changed` even if the members have changed back.
+    pub fn ask(&mut self, listed: Vec<Listed>, has_changed: bool, now: Duration) -> Vec<(SocketAddr, Query)> {
+        if self.vigil.note_list(&listed, has_changed, now) {
+            self.others.extend(self.census.reached().map(|(_, address)| address));
+            self.testimonies.clear();
+            self.is_claiming = false;
         }
-        round.answering.clear();
-        let (members, mut others): (Vec<_>, _) =
-            replies.into_iter().partition(|(at, _)| round.parties[at].is_none());
-        let mut has_changed = self.note(round, members, now);
-        let silent = round.listed.iter().filter(|it| it.is_replaceable && round.holder(it).is_none());
-        let since = |member| self.silent_since.get(&member).copied().unwrap_or(round.pass_began);
-        self.silent_since = silent.map(|it| (it.member, since(it.member))).collect();
-        let lineage = self.lineage(round);
-        let earlier = std::mem::take(&mut round.view);
-        round.view = self.view(round, lineage);
-        others.retain(|(address, reply)| self.counts(round, *address, reply));
-        has_changed |= self.note(round, others, now);
-        // Those may know who has a silent member's name.
-        round.view = self.view(round, lineage);
-        if round.view != earlier {
-            round.entered.clear();
+        let date = self.clock.tick(now);
+        let addresses = listed.iter().flat_map(|it| &it.addresses).chain(&self.others);
+        let addresses = addresses.filter(|address| !self.given_up.contains(address));
+        let mut queries = BTreeMap::from_iter(addresses.map(|&it| (it, Query { date, ..Query::default() })));
+        let first = queries.keys().next().copied().filter(|_| self.remembered.is_empty());
+        for address in self.lacking.values().chain(&first) {
+            queries.entry(*address).and_modify(|query| query.wants_view = true);
         }
-        let tidings =
-            BTreeMap::from_iter(self.present().map(|it| (it.run(), self.tidings_for(it, &round.view))));
-        for (run, known) in self.known.iter_mut().filter(|(run, _)| tidings.contains_key(run)) {
-            known.is_behind = !tidings[run].news.is_empty();
-            round.entered.extend((known.view() == Some(&round.view)).then_some(*run));
+        if !self.testimonies.is_empty() {
+            self.tell(&mut queries);
         }
-        let mut addresses = self.meet_witnesses(round);
-        let testimonies =
-            if addresses.is_empty() { self.testify(round, &tidings, now) } else { BTreeMap::new() };
-        if !has_changed && addresses.is_empty() && testimonies.is_empty() {
-            return Step::Done(self.conclude(round, tidings, now));
+        (self.listed, self.asked_at, self.asked_on) = (listed, now, date);
+        self.given_up.extend(queries.keys());
+        queries.into_iter().collect()
+    }
+
+    /// Ends a pass, and gives the agreement if that ends the round. Whoever gave no reply is not asked again in this round.
+    pub fn hear(&mut self, replies: Vec<(SocketAddr, Reply)>, now: Duration) -> Option<Agreement> {
+        (self.passes, self.ended_at) = (self.passes + 1, now);
+        self.vigil.note_pass(self.asked_at, now);
+        self.testimonies.clear();
+        self.note(replies, now);
+        let is_whole = self.lacking.is_empty() && self.take_census(now);
+        if is_whole {
+            self.testimonies =
+                self.testify().into_iter().map(|(member, it)| (member, Arc::new(it))).collect();
+            self.is_claiming = self.passes < MAX_PASSES / 2 && self.should_claim();
         }
-        addresses.extend(round.answering.keys());
-        self.ask(round, addresses, testimonies, now)
-    }
-
-    /// Those that answered the last pass.
-    fn present(&self) -> impl Iterator<Item = &Known> {
-        self.known.values().filter(|it| it.answered_in == self.passes)
-    }
-
-    fn answers(&self, run: Run) -> bool {
-        self.known.get(&run).is_some_and(|it| it.answered_in == self.passes)
-    }
-
-    /// Returns whether there is a new server, or a new term.
-    fn note(&mut self, round: &mut Round, replies: Vec<(SocketAddr, Reply)>, now: Duration) -> bool {
-        let mut has_changed = false;
-        for (address, Reply { status, record }) in replies {
-            let run = status.version.run;
-            round.answering.insert(address, run);
-            if self.known.get(&run).is_none_or(|known| known.term() != status.version.term) {
-                round.confirmed.remove(&run);
-                has_changed = true;
-            }
-            let known = self.known.entry(run).or_insert_with(|| Known::new(status));
-            // A server with two addresses answers twice.
-            if status.stamp >= known.status.stamp {
-                (known.status, known.heard_at) = (status, now);
-                known.record = record.unwrap_or_else(|| std::mem::take(&mut known.record));
-            }
-            known.answered_in = self.passes;
-            known.seated_in = known.seated_in.or(known.view().map(|_| self.passes));
+        // Otherwise some of the answers may have been out of date before others were given.
+        let is_of_one_moment = self.answers.values().all(|it| it.status.changed_at <= self.asked_on);
+        if is_whole && is_of_one_moment && !self.is_claiming && !self.owes_attestation() {
+            return Some(self.conclude(now));
         }
-        has_changed
+        (self.passes >= MAX_PASSES).then(Agreement::default)
     }
 
-    /// Whether a view is of this client's cache.
-    fn is_kin(&self, round: &Round, view: &View) -> bool {
-        self.claimed.iter().chain([&round.view]).any(|ours| ours.lineage == view.lineage)
-            || view.members().eq(round.view.members())
-    }
-
-    /// Whether a server that is no member is the one that was looked for, and has not gone to another cache.
-    fn counts(&self, round: &Round, address: SocketAddr, Reply { status, record }: &Reply) -> bool {
-        let record = record.as_ref().or(self.known.get(&status.version.run).map(|it| &it.record));
-        round.parties[&address] == Some(status.version.run)
-            && record.and_then(Record::view).is_none_or(|view| self.is_kin(round, view))
-    }
-
-    /// That of a view with just the client's members, or else its own so far, or else that of the view with most of them.
-    /// The oldest server breaks a tie, since one that has just started is the likeliest to have another cache's old address.
-    fn lineage(&self, round: &Round) -> Lineage {
-        let members = BTreeSet::from_iter(round.listed.iter().map(|it| it.member));
-        let ranked = self.present().filter_map(|it| {
-            let shared = it.view()?.members().filter(|member| members.contains(member)).count();
-            let is_same = shared == members.len().max(it.view()?.seats.len());
-            Some(((is_same, shared, it.status.now), it.view()?.lineage))
-        });
-        let own = self.claimed.as_ref().map(|view| ((false, usize::MAX, Duration::ZERO), view.lineage));
-        let first = Lineage(self.present().map(Known::run).min().unwrap_or_default());
-        ranked.chain(own).max_by_key(|&(rank, _)| rank).map_or(first, |(_, lineage)| lineage)
-    }
-
-    /// The client's own view. A silent member keeps the run that the others last knew, at first and while values depend on its word.
-    fn view(&self, round: &Round, lineage: Lineage) -> View {
-        let hearsay = |member| {
-            let told = self.present().filter_map(|it| Some((it.age()?, it.view()?.seat(member)?.holder?)));
-            told.min().map(|(_, holder)| holder).or_else(|| self.claimed.as_ref()?.seat(member)?.holder)
-        };
-        let stays_seated = |member, run| {
-            self.silent_since.get(&member).is_none_or(|&since| round.pass_began < since + UNSEAT_AFTER)
-                || self.answers(run)
-                || self.present().any(|it| it.status.has_lapsed || it.record.awaited.contains(&run))
-        };
-        let seat = |it: &Listed| Seat {
-            member: it.member,
-            holder: round
-                .holder(it)
-                .or_else(|| hearsay(it.member).filter(|&(run, _)| stays_seated(it.member, run))),
-        };
-        let view = View { lineage, seats: round.listed.iter().map(seat).collect(), spared: Vec::new() };
-        View { spared: self.to_spare(&view), ..view }
-    }
-
-    /// The servers that `ours` leaves out, if they answer, and no other view has dropped them.
-    fn to_spare(&self, ours: &View) -> Vec<Seat> {
-        let (names, runs) = (BTreeSet::from_iter(ours.members()), BTreeSet::from_iter(ours.runs()));
-        let mut spared = Vec::from_iter(
-            self.present().filter(|it| !runs.contains(&it.run())).flat_map(Known::own_seats).copied(),
-        );
-        spared.retain(|seat| !names.contains(&seat.member));
-        spared.sort_by_key(|seat| (seat.member, seat.run()));
-        let mut views = Vec::from_iter(self.present().filter(|_| !spared.is_empty()).filter_map(Known::view));
-        views.dedup();
-        spared.retain(|seat| views.iter().all(|view| view.seated_or_spared().any(|it| it == seat)));
-        spared
-    }
-
-    /// Adds the servers of the others' views that have not been asked, and returns their addresses.
-    fn meet_witnesses(&self, round: &mut Round) -> Vec<SocketAddr> {
-        let views =
-            self.present().flat_map(|it| it.views_just_left().filter_map(|(view, _)| view).chain(it.view()));
-        let holders = views
-            .filter(|view| self.is_kin(round, view))
-            .flat_map(View::seated_or_spared)
-            .filter_map(|seat| seat.holder);
-        let unasked =
-            holders.filter(|(run, address)| !self.answers(*run) && !round.parties.contains_key(address));
-        let unasked = Parties::from_iter(unasked.map(|(run, address)| (address, Some(run))));
-        round.parties.extend(&unasked);
-        unasked.into_keys().collect()
-    }
-
-    /// A server that has fallen silent still tells what it last said, but only to those that were in a view by then.
-    fn tidings_for(&self, server: &Known, view: &View) -> Tidings {
-        let mut tidings = Tidings::default();
-        for other in
-            self.known.values().filter(|it| server.seated_in.is_some_and(|pass| pass <= it.answered_in))
-        {
-            let news = server.news_from(other, view, |run| self.answers(run));
-            if !news.is_empty() {
-                tidings.tellers.insert(other.run(), other.term());
-                tidings.news.add(news);
+    fn note(&mut self, replies: Vec<(SocketAddr, Reply)>, now: Duration) {
+        let mut known = std::mem::take(&mut self.views);
+        let sent = replies.iter().filter_map(|(_, reply)| reply.view.clone());
+        known.extend(sent.chain([Arc::default(), self.census.ours.clone()]).map(|view| (view.digest, view)));
+        (self.answers, self.lacking) = Default::default();
+        for (address, Reply { status, .. }) in replies {
+            self.clock.hear(status.date, now);
+            self.given_up.remove(&address);
+            match known.get(&status.digest) {
+                Some(view) => {
+                    self.views.insert(view.digest, view.clone());
+                    self.answers.insert(address, Answer { status, view: view.clone() });
+                }
+                None => _ = self.lacking.insert(status.digest, address),
             }
         }
-        tidings
     }
 
-    /// How long until this client may claim its view, if some server is in another. Clients that disagree take turns of a lease.
-    fn time_to_claim(&self, round: &Round) -> Option<Duration> {
-        let has_a_seat = round.listed.iter().any(|it| round.holder(it).is_some());
-        let is_needed = self.present().any(|it| it.status.may_change && it.view() != Some(&round.view));
-        let others = self.present().filter(|it| it.view() != Some(&round.view));
-        let youngest =
-            others.filter_map(Known::age).min().filter(|_| self.claimed.as_ref() == Some(&round.view));
-        (has_a_seat && is_needed).then(|| youngest.map_or(Duration::ZERO, |age| LEASE.saturating_sub(age)))
+    /// Returns whether everybody has been asked who may have values of this cache.
+    fn take_census(&mut self, now: Duration) -> bool {
+        let date = self.clock.tick(now);
+        let missed = self.errand.missed.drain(..).map(|fact| (fact, date)).collect();
+        self.census = Census::take(&self.listed, &self.answers, &self.remembered, missed);
+        let Census { members, sources, ours, .. } = &self.census;
+        if !sources.is_empty() || !self.remembered.is_empty() {
+            self.remembered = ours.clone();
+        }
+        self.heard_at.retain(|&member, _| ours.seat_of(member).is_some());
+        self.heard_at.extend(members.keys().map(|&member| (member, now)));
+
+        // A dissenter that has gone may have taken changes since it last answered.
+        let runs = BTreeSet::from_iter(self.answers.values().map(|it| it.status.run));
+        if self.dissenters.iter().any(|run| !runs.contains(run)) {
+            self.vigil.interrupt(now);
+        }
+        let dissenting =
+            BTreeSet::from_iter(sources.iter().filter(|it| it.1.view.listed != ours.listed).map(|it| it.0));
+        let dissents =
+            |it: &&Status| dissenting.contains(&it.digest) && it.date.since(it.active_at) < 2 * LEASE;
+        self.dissenters =
+            self.answers.values().map(|it| &it.status).filter(dissents).map(|it| it.run).collect();
+        if !self.is_unanimous() {
+            self.vigil.unanimous_since = now;
+        }
+
+        self.others = self.census.acquaintances(&self.answers);
+        self.others.iter().all(|it| self.answers.contains_key(it) || self.given_up.contains(it))
     }
 
-    fn testify(
-        &self,
-        round: &mut Round,
-        tidings: &BTreeMap<Run, Tidings>,
-        now: Duration,
-    ) -> BTreeMap<Run, Testimony> {
-        let has_server_in = |view: &View| self.present().any(|it| it.view() == Some(view));
-        // Without a change of values, only a client that the servers agreed with moves them on. So no stray lookup costs a value.
-        let has_seen_change =
-            self.claimed.as_ref().is_some_and(|old| *old != round.view && has_server_in(old));
-        round.is_claiming |=
-            (round.wants_claim || has_seen_change) && self.time_to_claim(round) == Some(Duration::ZERO);
-        let delivers = round.wants_claim || round.is_claiming || has_server_in(&round.view);
-        let testimony = |server: &Known| {
-            let (run, Tidings { news, tellers }) = (server.run(), &tidings[&server.run()]);
-            let enters = round.is_claiming && !round.entered.contains(&run);
-            let lags = server.view().is_some() && self.present().any(|other| server.lags_behind(other));
-            let update =
-                (server.status.may_change && delivers && (enters || lags || !news.is_empty())).then(|| {
-                    let heard =
-                        self.present().map(|it| (it.run(), it.term())).chain(tellers.clone()).collect();
-                    Update { news: news.clone(), heard, enter: enters.then(|| round.view.clone()) }
-                });
-            let is_heard = |run: &Run| self.answers(*run) && (update.is_some() || !tellers.contains_key(run));
-            let is_due = update.is_some()
-                || server.status.has_lapsed
-                || server.record.awaited.iter().any(is_heard)
-                || server.view().is_some() && !round.confirmed.contains(&run);
-            let present = is_due.then(|| self.known.keys().copied().filter(is_heard).collect())?;
-            let as_of = server.status.now.saturating_sub(now - round.pass_began);
-            Some((run, Testimony { as_of, present, update }))
-        };
-        self.present().filter_map(testimony).collect()
-    }
-
-    /// Rule 6. A round whose members are out of date attests nothing.
-    fn attest(&self, round: &Round, server: &Known, now: Duration) -> Option<Attestation> {
-        let since = server.own_seats().map(|seat| self.vigil.since(seat.member)).max()?;
-        let kept_since =
-            server.own_seats().map(|seat| self.vigil.has_had_its_keys_since(seat.member)).max()?;
-        (since <= round.began && round.leaves_its_keys_to(server)).then(|| Attestation {
-            as_of: server.status.now + (now - server.heard_at),
-            has_lasted: now - kept_since,
-            is_settled: now - since >= HANDOVER,
+    /// The servers that would take a claim. Only a client that changes values takes a server from another cache.
+    fn behind(&self, takes_strangers: bool) -> impl Iterator<Item = (Seat, SocketAddr)> {
+        self.census.reached().filter(move |(_, address)| {
+            let answer @ Answer { status, view } = &self.answers[address];
+            let is_stranger = !view.is_empty() && !self.census.is_kin(answer);
+            status.may_change && status.digest != self.census.ours.digest && (takes_strangers || !is_stranger)
         })
     }
 
-    fn ask(
-        &self,
-        round: &mut Round,
-        addresses: Vec<SocketAddr>,
-        testimonies: BTreeMap<Run, Testimony>,
-        now: Duration,
-    ) -> Step {
-        let mut queries = Vec::new();
-        for address in addresses {
-            let known = round.answering.get(&address).and_then(|run| self.known.get(run));
-            let query = Query {
-                is_replaceable: round
-                    .listed
-                    .iter()
-                    .any(|it| it.is_replaceable && it.addresses.contains(&address)),
-                seen: known.map(|it| it.status.version),
-                renews: known.is_some_and(|it| !it.is_behind && round.leaves_its_keys_to(it)),
-                attestation: known.and_then(|it| self.attest(round, it, now)),
-                testimony: known.and_then(|it| testimonies.get(&it.run())).cloned(),
+    /// How long until this client may claim its view, if some server lacks it. Clients that disagree take turns of a lease.
+    fn time_to_claim(&self, takes_strangers: bool) -> Option<Duration> {
+        let ours = &self.census.ours;
+        self.behind(takes_strangers).next().filter(|_| !self.census.members.is_empty())?;
+        let dissenting = BTreeSet::from_iter(
+            self.views.values().filter(|it| it.listed != ours.listed).map(|it| it.digest),
+        );
+        let others = self.behind(takes_strangers).map(|(_, address)| &self.answers[&address].status);
+        let ages = others.filter(|it| dissenting.contains(&it.digest)).map(|it| it.date.since(it.changed_at));
+        let youngest = ages.min().filter(|_| self.agreed == ours.listed);
+        Some(youngest.map_or(Duration::ZERO, |age| LEASE.saturating_sub(age)))
+    }
+
+    /// Without a change of values, a client only spreads the list that is in use, or moves on servers that had agreed with it.
+    /// So no stray lookup costs a value.
+    fn should_claim(&self) -> bool {
+        let Census { sources, ours, .. } = &self.census;
+        let in_use = sources.values().max_by_key(|it| it.active_at).map(|it| &it.view.listed);
+        let has_cause =
+            self.errand.wants_claim || in_use == Some(&ours.listed) || in_use == Some(&self.agreed);
+        has_cause && self.time_to_claim(self.errand.wants_claim) == Some(Duration::ZERO)
+    }
+
+    /// A value that is stored at a server which has not been attested would be hidden.
+    fn owes_attestation(&self) -> bool {
+        let is_owed = |(member, testimony): (&Member, &Arc<Testimony>)| {
+            let status = &self.answers[&self.census.members[member].1].status;
+            let (Attestation { since, as_of, .. }, ends) =
+                (&testimony.attestation, status.attested.watched.ends);
+            // The first pass spoke of the last round, which may be long ago.
+            let is_covered = *since <= ends && (self.passes > 1 || *as_of + LEASE <= ends);
+            testimony.is_for_its_view && !(is_covered && self.attested.contains(&status.run))
+        };
+        self.passes < MAX_PASSES / 2 && self.testimonies.iter().any(is_owed)
+    }
+
+    fn tell(&mut self, queries: &mut BTreeMap<SocketAddr, Query>) {
+        let Census { members, sources, ours, .. } = &self.census;
+        let mut claims = BTreeMap::<Run, Claim>::new();
+        let mut changes = BTreeMap::new();
+        for (seat, address) in self.behind(self.errand.wants_claim).filter(|_| self.is_claiming) {
+            let answer @ Answer { status, view } = &self.answers[&address];
+            let kinship = match self.census.is_kin(answer) {
+                true => Kinship::Continues,
+                false if sources.is_empty() => Kinship::Founds,
+                false => Kinship::Adopts,
             };
-            round
-                .confirmed
-                .extend(known.filter(|_| query.renews || query.testimony.is_some()).map(Known::run));
-            queries.push((address, query));
+            let changes =
+                changes.entry(view.digest).or_insert_with(|| Arc::new(ours.changes_from(view))).clone();
+            let claim = Claim {
+                lineage: ours.lineage,
+                changes,
+                seats: Vec::new(),
+                active_at: status.active_at,
+                kinship,
+            };
+            claims.entry(status.run).or_insert(claim).seats.push(seat);
         }
-        round.pass_began = now;
-        Step::Ask(queries)
+        let agreeing =
+            BTreeSet::from_iter(sources.iter().filter(|it| it.1.view.listed == ours.listed).map(|it| it.0));
+        for (seat, address) in self.census.reached() {
+            let (status, Some(query)) = (&self.answers[&address].status, queries.get_mut(&address)) else {
+                continue;
+            };
+            query.seen = Some((status.run, status.digest));
+            query.claim = claims.get(&status.run).cloned();
+            query.is_active = agreeing.contains(&status.digest);
+            let is_member = members.get(&seat.member).is_some_and(|it| it.0 == seat);
+            let testimony = self.testimonies.get(&seat.member).filter(|_| is_member);
+            if let Some(testimony) = testimony.filter(|it| it.is_for_its_view || query.claim.is_some()) {
+                query.attestation = Some(testimony.attestation.clone());
+                self.attested.insert(status.run);
+            }
+        }
+    }
+
+    fn conclude(&mut self, now: Duration) -> Agreement {
+        let claimable_at = self.time_to_claim(true).map(|wait| now + wait);
+        let Census { members, sources, ours, .. } = &self.census;
+        if !sources.is_empty() && sources.values().all(|it| it.view.listed == ours.listed) {
+            self.agreed = ours.listed.clone();
+        }
+        let (mut reached, mut handovers) = (BTreeMap::new(), BTreeMap::new());
+        for (seat, address) in self.census.reached() {
+            let status = &self.answers[&address].status;
+            reached.insert(seat, (address, permit(status)));
+            for &(seat, ends) in status.handovers.iter().filter(|&&(_, ends)| ends > status.now) {
+                let latest: &mut Duration = handovers.entry(seat).or_default();
+                *latest = (now + (ends - status.now).min(super::HANDOVER)).max(*latest);
+            }
+        }
+        let standing = |(&member, &(seat, address)): (&Member, &(Seat, SocketAddr))| {
+            (member, self.standing(seat, &self.answers[&address]))
+        };
+        let others =
+            Vec::from_iter(sources.values().map(|it| it.view.clone()).filter(|it| it.digest != ours.digest));
+        let of_members = BTreeSet::from_iter(members.values().map(|(_, at)| self.answers[at].status.digest));
+        Agreement {
+            asked_at: self.asked_at,
+            standings: members.iter().map(standing).collect(),
+            ours: ours.clone(),
+            members_others: others.iter().filter(|it| of_members.contains(&it.digest)).cloned().collect(),
+            others,
+            reached,
+            answering: self.answers.keys().copied().collect(),
+            handovers,
+            claimable_at,
+            is_unclaimed: self.agreed != ours.listed,
+        }
+    }
+
+    fn standing(&self, seat: Seat, answer: &Answer) -> Standing {
+        let (status, attestation) = (&answer.status, &self.testimonies[&seat.member].attestation);
+        let attested = &status.attested;
+        let (coverage, since) = match self.origin {
+            Origin::Service => (&attested.watched, attestation.since),
+            Origin::Names | Origin::Addresses => (&attested.witnessed, attestation.witnessed_since),
+        };
+        let is_settled = attested.is_settled && status.now < attested.watched.ends;
+        let changed = || status.handovers.iter().map(|&(seat, _)| seat).collect();
+        let settling = (self.origin == Origin::Service && !attestation.is_settled).then(|| Settling {
+            until: self.vigil.settles_at(seat.member),
+            newly_changed: is_settled.then(changed),
+        });
+        Standing {
+            seat,
+            permit: permit(status),
+            is_current: status.digest == self.census.ours.digest,
+            is_kin: self.census.is_kin(answer),
+            may_change: status.may_change,
+            attested_since: coverage.floor(since, status.date.minus(status.now.saturating_sub(since))),
+            settling,
+        }
     }
 }
 
-impl Round {
-    fn holder(&self, listed: &Listed) -> Option<(Run, SocketAddr)> {
-        let address = listed.addresses.first()?;
-        Some((*self.answering.get(address)?, *address))
-    }
-
-    /// Whether each of the server's names still leads to it, and the members include no newcomer.
-    fn leaves_its_keys_to(&self, server: &Known) -> bool {
-        let Some(view) = server.view() else { return false };
-        let mut seated = BTreeSet::from_iter(view.members());
-        if view.spares(server.run()) {
-            seated.extend(view.spared.iter().map(|seat| seat.member));
-        }
-        let still_leads = |seat: &Seat| {
-            let listed = self.listed.iter().find(|it| it.member == seat.member);
-            listed.and_then(|it| self.holder(it)).is_some_and(|(run, _)| run == server.run())
-        };
-        self.listed.iter().all(|it| seated.contains(&it.member)) && server.own_seats().all(still_leads)
-    }
+fn permit(status: &Status) -> Permit {
+    Permit { run: status.run, checked_at: status.date, floor: Stamp::ZERO }
 }

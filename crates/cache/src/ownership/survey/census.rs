@@ -1,0 +1,179 @@
+//! What the answers to one pass amount to: which servers are of the client's cache, who has which seat, and the merged view.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use super::Listed;
+use crate::ownership::merge::{Source, merge};
+use crate::ownership::messages::Status;
+use crate::ownership::view::{Digest, Lineage, View};
+use crate::ownership::{Fact, Member, Seat, Stamp};
+
+/// A server that has answered, and its view.
+#[derive(Clone)]
+pub(super) struct Answer {
+    pub status: Status,
+    pub view: Arc<View>,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Census {
+    /// The members that answered, each with its seat and the address at which it did.
+    pub members: BTreeMap<Member, (Seat, SocketAddr)>,
+    /// The servers of this cache that are no members, by their seats.
+    pub former: BTreeMap<Seat, SocketAddr>,
+    /// The views of this cache.
+    pub sources: BTreeMap<Digest, Source>,
+    pub ours: Arc<View>,
+}
+
+impl Census {
+    /// `remembered` is the client's last merged view, whose facts no server may have any more. `news` are more facts.
+    pub fn take(
+        listed: &[Listed],
+        answers: &BTreeMap<SocketAddr, Answer>,
+        remembered: &Arc<View>,
+        mut news: Vec<(Fact, Stamp)>,
+    ) -> Self {
+        let mut members = BTreeMap::new();
+        for &Listed { member, ref addresses } in listed {
+            if let Some((&address, answer)) = addresses.first().and_then(|it| answers.get_key_value(it)) {
+                // Clients may reach one server at different addresses.
+                let own = answer.status.seats.iter().copied().find(|seat| seat.member == member);
+                members.insert(member, (own.unwrap_or(Seat { member, address: Some(address) }), address));
+            }
+        }
+        let lineages = lineages(listed, answers, remembered);
+        let sources = sources(answers, &lineages);
+
+        let runs = BTreeSet::from_iter(members.values().map(|(_, address)| answers[address].status.run));
+        let (mut former, mut spared) = (BTreeMap::new(), BTreeSet::new());
+        for (&address, Answer { status, view }) in
+            answers.iter().filter(|it| sources.contains_key(&it.1.view.digest))
+        {
+            for &seat in &status.seats {
+                news.extend(view.deletes_missed_by(seat).map(|(_, date)| (Fact::CaughtUp(seat), date)));
+                if !runs.contains(&status.run) {
+                    former.insert(seat, address);
+                    let is_dropped = sources.values().any(|it| it.view.has_dropped(seat));
+                    spared.extend((view.keeps(seat) && !is_dropped).then_some(seat));
+                }
+            }
+        }
+
+        // A silent member stays where the others last knew it, so that clients need not agree on a dead server's address.
+        let mut latest_first = Vec::from_iter(sources.values().cloned());
+        latest_first.sort_by_key(|it| Reverse(it.active_at));
+        let seat = |it: &Listed| {
+            let hearsay = || latest_first.iter().find_map(|source| source.view.seat_of(it.member));
+            let own = Seat { member: it.member, address: it.addresses.first().copied() };
+            members.get(&it.member).map(|&(seat, _)| seat).or_else(hearsay).unwrap_or(own)
+        };
+        let seats = BTreeSet::from_iter(listed.iter().map(seat));
+        let (spared, seats) = (Vec::from_iter(&spared - &seats), Vec::from_iter(seats));
+
+        let is_unchanged = news.is_empty()
+            && sources.keys().eq([&remembered.digest])
+            && (&seats, &spared) == (&remembered.listed, &remembered.spared);
+        if is_unchanged {
+            return Self { members, former, sources, ours: remembered.clone() };
+        }
+        let first = runs.first().map(|&run| Lineage(run));
+        let in_use = latest_first.iter().map(|it| it.view.lineage).min();
+        let lineage = in_use.or(lineages.first().copied()).or(first).unwrap_or_default();
+        latest_first.push(Source {
+            view: remembered.clone(),
+            active_at: Stamp::ZERO,
+            removed_at: Stamp::ZERO,
+        });
+        Self {
+            members,
+            former,
+            sources,
+            ours: Arc::new(merge(lineage, &seats, &spared, &latest_first, news)),
+        }
+    }
+
+    pub fn is_kin(&self, answer: &Answer) -> bool {
+        self.sources.contains_key(&answer.view.digest)
+    }
+
+    /// The addresses of the seats that the members' views keep, and that those servers' views keep in turn.
+    pub fn acquaintances(&self, answers: &BTreeMap<SocketAddr, Answer>) -> BTreeSet<SocketAddr> {
+        let reached = BTreeMap::from_iter(self.reached());
+        let (mut addresses, mut followed, mut views) = (BTreeSet::new(), BTreeSet::new(), vec![&self.ours]);
+        while let Some(view) = views.pop() {
+            let seats = view.listed.iter().chain(&view.spared);
+            for address in seats.filter_map(|seat| reached.get(seat).copied().or(seat.address)) {
+                addresses.insert(address);
+                let answer =
+                    answers.get(&address).filter(|it| self.is_kin(it) && followed.insert(it.view.digest));
+                views.extend(answer.map(|it| &it.view));
+            }
+        }
+        addresses
+    }
+
+    /// Each seat that a server of this cache has answered for.
+    pub fn reached(&self) -> impl Iterator<Item = (Seat, SocketAddr)> {
+        self.members.values().copied().chain(self.former.iter().map(|(&seat, &address)| (seat, address)))
+    }
+}
+
+/// Those that are the client's cache. A member that has another is a server of another cache, at an address that is out of date.
+fn lineages(
+    listed: &[Listed],
+    answers: &BTreeMap<SocketAddr, Answer>,
+    remembered: &View,
+) -> BTreeSet<Lineage> {
+    let members = listed.iter().flat_map(|it| &it.addresses).filter_map(|address| answers.get(address));
+    let members = Vec::from_iter(members.filter(|it| !it.view.is_empty()));
+    let names = BTreeSet::from_iter(listed.iter().map(|it| it.member));
+    let views = BTreeMap::from_iter(members.iter().map(|it| (it.view.digest, &*it.view)));
+    let shared = BTreeMap::from_iter(
+        views.iter().map(|(&digest, view)| (digest, view.members().filter(|it| names.contains(it)).count())),
+    );
+    let is_all_ours = |view: &View| shared[&view.digest] == view.listed.len();
+    let mut ours =
+        BTreeSet::from_iter(members.iter().filter(|it| is_all_ours(&it.view)).map(|it| it.view.lineage));
+    if remembered.is_empty() {
+        // A restart may have been to give the server to another cache. And one that has just started is the likeliest stranger.
+        let running = members.iter().filter(|it| !it.status.is_inherited);
+        ours.extend(
+            running.max_by_key(|it| (shared[&it.view.digest], it.status.now)).map(|it| it.view.lineage),
+        );
+    } else {
+        ours.insert(remembered.lineage);
+    }
+
+    // A client that reaches only servers with no view begins a lineage, though the cache had one.
+    let kin =
+        Vec::from_iter(views.values().copied().chain([remembered]).filter(|it| ours.contains(&it.lineage)));
+    for view in views.values() {
+        if kin.iter().any(|kin| view.members().all(|member| kin.seat_of(member).is_some())) {
+            ours.insert(view.lineage);
+        }
+    }
+    for Answer { status, view } in members {
+        if status.is_founder && status.seats.iter().any(|&seat| kin.iter().any(|kin| kin.keeps(seat))) {
+            ours.insert(view.lineage);
+        }
+    }
+    ours
+}
+
+fn sources(answers: &BTreeMap<SocketAddr, Answer>, lineages: &BTreeSet<Lineage>) -> BTreeMap<Digest, Source> {
+    let mut sources = BTreeMap::new();
+    for Answer { status, view } in answers.values() {
+        if !view.is_empty() && lineages.contains(&view.lineage) {
+            let Status { active_at, removed_at, .. } = *status;
+            let source =
+                sources.entry(view.digest).or_insert(Source { view: view.clone(), active_at, removed_at });
+            source.active_at = source.active_at.max(active_at);
+            source.removed_at = source.removed_at.max(removed_at);
+        }
+    }
+    sources
+}
