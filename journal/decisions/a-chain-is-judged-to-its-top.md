@@ -38,7 +38,7 @@ It asks `openssl verify -crl_check_all -extended_crl -purpose`. Where OpenSSL fi
 |---|---|---|---|
 | 0e476101 | 0..150, as in CI | 450 | 65 |
 | This, with the first generator | 10000..20000 | 30,000 | 5 |
-| This | 20000..30000 | 30,000, of which OpenSSL accepts 13,471 and finds 3,475 revoked | 0 |
+| This | 20000..40000 | 60,000, of which OpenSSL accepts 26,854 and finds 6,933 revoked | 0 |
 
 On 0e476101, seeds 29 and 64 are tools-2, 55 and 65 are tools-4, 1, 9 and 102 are tools-5, and 6 is tools-10. To repeat that, copy the test there, and have it call `Files::open` and `verify` as that commit does.
 
