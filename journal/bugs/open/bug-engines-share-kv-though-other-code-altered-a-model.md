@@ -8,7 +8,7 @@ Users see: If your own code changes an engine's weights through `.data`, NumPy o
 
 What to do: Change weights through the engine's own update calls or the model's `load_weights`, which Lanebreak sees. Under vLLM, it is enough to reset the prefix cache after each change. If wrong pages have been stored, clear the cache, and restart any server that was silent or out of the list at that time. Or change the tag.
 
-Proof: Such a write tells nobody. Hashing the weights again would not be enough, since a weight can be changed, used and changed back between two hashes.
+Proof: Such a write tells nobody, so only reading the weights could show it. A write that is undone between two readings escapes any reading. One that lasts and is sparse escapes all but a reading of every weight at every step. One that lasts and is dense could be seen in a sample, which is not done: that part is a bug, and no limit.
 
 Other tools: vLLM's own prefix cache also keeps the old KV until it is reset.
 
@@ -28,7 +28,19 @@ Under LMCache, a worker in a process of its own then stores nothing, but its sch
 Under vLLM, [a reset of the prefix cache](../../decisions/a-reset-counts-as-new-weights.md) counts as new weights too. A trainer that skips the reset also gets old KV from vLLM's own cache.
 
 [The decision on weights](../../decisions/weights-as-loaded.md#what-no-connector-can-see) shows that no connector can see every write: one can be made and undone between any two looks.
-To sample the values would see a lasting one. It was not built: it would wait for the GPU at each step, and weights that are packed for a CPU cannot be read at all.
+
+An independent review objected that real writes last, and proposed a sample of the weights. That was tried apart from the connector, with PyTorch on a CPU, on bfloat16 tensors of an 8B model's widths. The sample was evenly spaced values of each tensor.
+
+| Seen, in 10 tries | 16 values a tensor | 1,024 |
+|---|---|---|
+| An optimizer's step of 1e-6 in every tensor | 10 | 10 |
+| An adapter that is merged into one layer | 10 | 10 |
+| Ten rows of the embeddings | 0 | 1 |
+| One weight | 0 | 0 |
+| *A look at 194 tensors, where their counters take 0.02 ms* | 0.85 ms | 1.5 ms |
+
+So the review is right about dense writes, and the proof is corrected. The sample was not put into the connector. In vLLM 0.32 on a CPU, 16 of a small Llama's 27 parameters cannot be read, which is every linear layer but the head. So it would help only on a GPU.
+There a read must wait for the step, and must never touch the memory of an engine that sleeps. No GPU could be had to test either, and a mistake would crash engines that are sound.
 
 ## Test
 
