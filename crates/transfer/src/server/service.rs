@@ -163,8 +163,7 @@ impl Service {
             }
             Verb::Claim => {
                 let (current, sighting) = self.sight(header.name)?;
-                let claim =
-                    self.superseded_claim(&header, current)?.unwrap_or_else(|| self.fence.claim(current));
+                let claim = self.claim(&header, current)?;
                 Ok([claim.encode().into(), encode(&Ctime::of(sighting))].concat().into())
             }
             Verb::Begin => self.begin(&header, Claim::parse(data).ok_or_else(malformed)?, request),
@@ -230,19 +229,24 @@ impl Service {
         folder.map_or(Ok(None), |folder| PushNotes::of(folder, header.name, header.ticket))
     }
 
-    /// That of an earlier run's push of the same file, unless that push could still go on. In that case no push has come
-    /// after it, so a new claim has the same place in the order.
-    fn superseded_claim(
-        &self,
-        header: &Header<'_>,
-        current: Option<Version>,
-    ) -> Result<Option<Claim>, ServerError> {
+    /// A new claim, unless an earlier run's push of the same file has been superseded. If that push could still go on, no push
+    /// has come after it, so a new claim has the same place in the order.
+    fn claim(&self, header: &Header<'_>, current: Option<Version>) -> Result<Claim, ServerError> {
         let notes = self.notes(header)?;
-        let Some(claim) = notes.map_or(Ok(None), |notes| notes.unfinished())? else { return Ok(None) };
+        let noted = notes.as_ref().map_or(Ok(None), PushNotes::unfinished)?;
+        let Some((notes, mut noted)) = notes.zip(noted) else { return Ok(self.fence.claim(current)) };
         let entry = self.entry_of(header.name)?;
         let _not_committing = entry.exclude_commits()?;
-        let latest = lock(&entry.upload).admission;
-        Ok(self.fence.admit(claim, latest.as_ref(), current).is_none().then_some(claim))
+        let upload = lock(&entry.upload);
+        // That tells the pusher that the claim is not new.
+        noted.has_been_admitted = true;
+        if self.fence.admit(noted, upload.admission.as_ref(), current).is_none() {
+            return Ok(noted);
+        }
+        // At once, since a run that is killed before it asks for a note must not supersede the next one.
+        let claim = self.fence.claim(current);
+        again_if_gone(notes.note(&claim))?;
+        Ok(claim)
     }
 
     fn entry_of(&self, name: &str) -> io::Result<Arc<Entry>> {

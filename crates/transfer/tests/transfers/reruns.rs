@@ -72,6 +72,23 @@ fn a_push_with_no_rival_is_resumed_and_leaves_nothing_behind() {
     assert!(scene.run_again().unwrap() > 0 && scene.holds_only(&object(20 * MB, 1)));
 }
 
+#[test]
+fn a_run_that_is_killed_just_as_it_has_begun_does_not_supersede_the_next() {
+    let (scene, client) = (Scene::new(), bind(builder()));
+    let hidden = fs::read_dir(&scene.there).unwrap().next().unwrap().unwrap().path();
+    let mut names = fs::read_dir(hidden).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    let file =
+        names.find_map(|name| u64::from_str_radix(name.strip_prefix("push-")?.split('-').next()?, 16).ok());
+    let ask = |verb: u8, ticket: u64, length: u64, data: &[u8]| {
+        let words = [ticket, 0, length].map(u64::to_le_bytes).concat();
+        let request = [&[verb][..], &words, &6_u16.to_le_bytes(), b"latest", data].concat();
+        client.call(scene.server.address(), "lanebreak.transfer", request).wait().unwrap()
+    };
+    let (to_claim, to_begin) = (7, 3);
+    ask(to_begin, 0, 20 * MB as u64, &ask(to_claim, file.unwrap(), 0, &[])[..25]);
+    assert!(scene.run_again().unwrap() > 0 && scene.holds_only(&object(20 * MB, 1)));
+}
+
 /// So it is if the earlier run has committed, and has not had the answer.
 #[test]
 fn a_push_that_is_taken_up_succeeds_if_the_object_has_its_bytes() {
