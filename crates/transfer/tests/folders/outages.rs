@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use lanebreak::{Keys, Service};
-use lanebreak_test_support::{in_own_network, skip};
+use lanebreak_test_support::{Stopwatch, in_own_network, skip};
 
 use super::*;
 
@@ -169,7 +169,7 @@ fn a_folders_copy_notices_its_servers_death_as_soon_as_a_files_does() {
         if !Command::new("nft").arg(rule).status().is_ok_and(|status| status.success()) {
             return skip("it needs nft");
         }
-        let cut_at = Instant::now();
+        let cut_at = Stopwatch::start();
         assert!(is_silent(&push.wait()) && is_silent(&pull.wait()));
         // Two seconds, and some for a busy host.
         assert!(cut_at.elapsed() < Duration::from_millis(2_900), "{:?}", cut_at.elapsed());

@@ -1,6 +1,7 @@
 use std::fs;
 
 use lanebreak::Failure;
+use lanebreak_test_support::Stopwatch;
 
 use crate::address::own_address;
 use crate::*;
@@ -48,7 +49,7 @@ fn a_pull_into_memory_fails_within_two_seconds_of_silence_and_resumes_from_a_new
     [&old, &new].into_iter().for_each(|store| store.insert("a", object(LENGTH, 1)));
     let server = builder().serve(gate.before(old)).bind(own_address()).unwrap();
     let mut pull = client.pull(server.address(), "a");
-    let (address, silent_since) = (crash(server, &gate), Instant::now());
+    let (address, silent_since) = (crash(server, &gate), Stopwatch::start());
     assert!(matches!(pull.wait(), Err(TransferError::Silent { .. })));
     assert!(silent_since.elapsed() < Duration::from_secs(2), "{:?}", silent_since.elapsed());
 

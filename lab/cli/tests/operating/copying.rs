@@ -3,10 +3,11 @@ use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, io};
 
 use lanebreak::KEY_FILE_VARIABLE;
+use lanebreak_test_support::Stopwatch;
 use lanebreak_transfer::{BuilderExt, Draft, Folder, Source, Store};
 use rustix::process::Signal;
 
@@ -80,7 +81,7 @@ fn a_push_resumes_after_its_server_and_then_its_client_are_killed() {
     let mut copy = site.start(&format!("cp file {peer}/file {SLOW} --wait 0"));
     wait_for_draft(&site, "served");
     drop(server);
-    let killed = Instant::now();
+    let killed = Stopwatch::start();
     assert_says(&copy.wait_for("lanebreak: "), "fallen silent");
     assert!(killed.elapsed() < Duration::from_secs(2), "{:?}", killed.elapsed());
     assert_eq!(copy.wait().code(), Some(1));
@@ -171,7 +172,7 @@ fn a_pull_fails_within_two_seconds_of_its_server_freezing_and_resumes() {
     let mut copy = site.start(&format!("cp {peer}/file file --wait 0"));
     wait_for_draft(&site, ".");
     server.signal(Signal::STOP);
-    let stopped = Instant::now();
+    let stopped = Stopwatch::start();
     assert_says(&copy.wait_for("lanebreak: "), "fallen silent");
     assert!(stopped.elapsed() < Duration::from_secs(2), "{:?}", stopped.elapsed());
     assert!(!site.path("file").exists());
