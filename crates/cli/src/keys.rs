@@ -1,12 +1,13 @@
 //! `lanebreak keygen`, `keys` and `revoke`, and the keys of the commands that talk to other hosts.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::OnceLock;
 
 use anyhow::{Context, ensure};
+use lanebreak::layers::{look_up_again, read_afresh};
 use lanebreak::{BindError, Builder, KEY_FILE_VARIABLE, Key, Keys};
 
 const NO_ROLE: &str = "(no role)";
@@ -65,11 +66,9 @@ impl Revoke {
 ///
 /// The file is written in place, so it keeps its owner, its rights, and every link and mount of it.
 fn comment_out(name: &str, path: &Path) -> anyhow::Result<Vec<String>> {
-    ensure!(path.metadata()?.is_file(), "it is not a file");
-    let file = File::options().write(true).open(path)?;
-    file.lock()?;
+    let (file, old_text) = lock_and_read(path)?;
     let (mut text, mut revoked) = (Vec::new(), Vec::new());
-    for line in lanebreak::layers::read_afresh(path)?.split_inclusive(|byte| b"\r\n".contains(byte)) {
+    for line in old_text.split_inclusive(|byte| b"\r\n".contains(byte)) {
         if let Ok(keys) = String::from_utf8_lossy(line).parse::<Keys>()
             && let [(role, fingerprint)] = keys.fingerprints()[..]
             && (role == Some(name) || fingerprint.to_string().eq_ignore_ascii_case(name))
@@ -86,7 +85,23 @@ fn comment_out(name: &str, path: &Path) -> anyhow::Result<Vec<String>> {
     file.write_all_at(&text, 0)?;
     file.set_len(text.len() as u64)?;
     file.sync_all()?;
+    ensure!(read_afresh(path)? == text, "another program has changed it just now; run this again");
     Ok(revoked)
+}
+
+/// The file to which `path` leads once it is locked, and its text.
+fn lock_and_read(path: &Path) -> anyhow::Result<(File, Vec<u8>)> {
+    loop {
+        look_up_again(path);
+        ensure!(path.metadata()?.is_file(), "it is not a file");
+        let file = File::options().write(true).open(path)?;
+        file.lock()?;
+        let text = read_afresh(path)?;
+        let (locked, named) = (file.metadata()?, path.metadata()?);
+        if (locked.dev(), locked.ino()) == (named.dev(), named.ino()) {
+            return Ok((file, text));
+        }
+    }
 }
 
 /// The keys in the file that the environment names.

@@ -1,12 +1,13 @@
 //! Reads a file though the application has used up the process's descriptors.
 
 use std::io::Read;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::{fs, io, thread};
 
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::signal::SigSet;
-use nix::sys::statfs::fstatfs;
+use nix::sys::statfs::statfs;
 
 use crate::lasting_file::whole_file;
 use crate::sys::check;
@@ -25,12 +26,24 @@ pub fn read_without_descriptors(path: &Path) -> io::Result<Vec<u8>> {
     })
 }
 
+/// Reads what the file's server has.
+///
+/// On NFS the file is opened for direct I/O, which passes the cache and asks for no delegation. A client that holds one trusts
+/// what it knows of the file and of its name, and a change through another mount of the same machine does not end it.
+///
 /// An SMB client keeps a closed file's handle for the next open, so whoever polls would read a replaced file for ever. It does not
 /// keep one whose locks have been asked about. On NFS that question could wait for a lock manager.
 fn read_and_close(path: &Path) -> io::Result<Vec<u8>> {
+    const NFS: u32 = 0x6969;
     const SMB: [u32; 2] = [0xff53_4d42, 0xfe53_4d42];
-    let (mut file, mut bytes) = (fs::File::open(path)?, Vec::new());
-    if fstatfs(&file).is_ok_and(|system| SMB.contains(&(system.filesystem_type().0 as u32))) {
+    let kind = statfs(path).map_or(0, |system| system.filesystem_type().0 as u32);
+    if kind == NFS {
+        // Another program may hold a delegation. Only a listing of the folder then shows that the name leads to a new file.
+        _ = path.canonicalize().and_then(|real| fs::read_dir(real.with_file_name("."))?.next().transpose());
+    }
+    let flags = if kind == NFS { libc::O_DIRECT } else { 0 };
+    let (mut file, mut bytes) = (fs::File::options().read(true).custom_flags(flags).open(path)?, Vec::new());
+    if SMB.contains(&kind) {
         _ = fcntl(&file, FcntlArg::F_GETLK(&mut whole_file(libc::F_RDLCK)));
     }
     file.read_to_end(&mut bytes).map(|_| bytes)

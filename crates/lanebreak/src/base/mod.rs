@@ -13,6 +13,7 @@ pub(crate) mod key_paths;
 pub(crate) mod latest;
 pub(crate) mod link;
 pub(crate) mod metadata;
+pub(crate) mod name_cache;
 pub(crate) mod paths;
 pub(crate) mod per_process;
 pub(crate) mod stats;

@@ -21,6 +21,7 @@
 //! | Bound the requests that it keeps | [`Builder::memory_limit`] |
 //! | Keep the key file from peers | [`is_key_file`], [`holds_keys`], [`leads_to_key_file`] and [`note_key_file_of_environment`] |
 //! | Read a key file's text as an endpoint does | [`read_afresh`] |
+//! | Get past a network file system's cache of names | [`look_up_again`], or [`for_each_lookup`] and [`ask_the_server`] |
 //! | Reuse large buffers | [`BufferPool`] |
 
 use std::net::SocketAddr;
@@ -34,6 +35,7 @@ pub use lanebreak_proto::{CallerId, HedgePolicy, RoleId, Tally as BulkCounters};
 pub use crate::base::io_driver::this_thread_has_no_io_driver;
 pub use crate::base::key_paths::{holds_keys, is_key_file, leads_to_key_file, note_key_file_of_environment};
 pub use crate::base::metadata::MAX_URGENT_BYTES;
+pub use crate::base::name_cache::{Lookup, ask_the_server, for_each_lookup, look_up_again};
 pub use crate::base::paths::lasting_path;
 pub use crate::base::paths::read_afresh;
 use crate::calling::found::{KeptRole, role_in_service};

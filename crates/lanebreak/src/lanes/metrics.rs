@@ -174,8 +174,9 @@ fn encode_fallbacks(encoder: &mut DescriptorEncoder<'_>, lanes: &Lanes) -> fmt::
 fn encode_keys(encoder: &mut DescriptorEncoder<'_>, lanes: &Lanes) -> fmt::Result {
     let help = "The keys that this endpoint holds. Calls use the first, unless they are given a role.";
     let mut metric = encoder.encode_descriptor("lanebreak_key_info", help, None, MetricType::Gauge)?;
-    for (position, (role, id)) in lanes.keyring.keys().fingerprints().into_iter().enumerate() {
-        let (fingerprint, first) = (id.to_string(), (position == 0).to_string());
+    let keys = lanes.keyring.keys();
+    for (role, id) in keys.fingerprints() {
+        let (fingerprint, first) = (id.to_string(), keys.is_first(id).to_string());
         // A role has no character that needs escaping.
         let labels = [("role", role.unwrap_or_default()), ("fingerprint", &fingerprint), ("first", &first)];
         metric.encode_family(&labels)?.encode_gauge(&1_i64)?;

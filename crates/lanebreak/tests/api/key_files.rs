@@ -82,6 +82,17 @@ fn the_only_key_stops_working_while_it_is_commented_out() {
 }
 
 #[test]
+fn the_metrics_show_no_key_in_place_of_a_first_one_that_has_been_revoked() {
+    let server = Server::with(&format!("reader {}\nadmin {}\n", hex(REMOVED), hex(KEPT)));
+    server.replace(format!("; reader {}\nadmin {}\n", hex(REMOVED), hex(KEPT)));
+    server.reload();
+    let page = server.endpoint.metrics().to_string();
+    let shown = Vec::from_iter(page.lines().filter(|line| line.starts_with("lanebreak_key_info")));
+    let is_the_admins = |line: &str| line.contains(r#"role="admin""#) && line.contains(r#"first="false""#);
+    assert!(matches!(shown[..], [line] if is_the_admins(line)), "{shown:?}");
+}
+
+#[test]
 fn what_a_failed_write_leaves_removes_no_key() {
     let server = Server::with(&hex(KEPT));
     for text in ["", "# From the vault\n", "Error: permission denied\n"] {

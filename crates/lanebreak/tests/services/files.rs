@@ -29,6 +29,20 @@ fn a_list_is_read_however_it_was_saved() {
 }
 
 #[test]
+fn a_comment_lists_nobody_and_may_be_in_any_encoding() {
+    for comment in [
+        &b";10.0.0.3:7400"[..],
+        b"  ; 10.0.0.3:7400 is away",
+        b"\xef\xbb\xbf;10.0.0.3:7400",
+        b"// 10.0.0.3:7400",
+        b"# Z\xfcrich, caf\xe9",
+    ] {
+        let service = open([comment, b"\n10.0.0.1:7400;10.0.0.2:7400\n"].concat());
+        assert_eq!(*service.unwrap().members(), BOTH, "{}", comment.escape_ascii());
+    }
+}
+
+#[test]
 fn an_unusable_file_is_refused_with_the_reason() {
     for (result, words) in [
         (open("10.0.0.1:7400\n10.0.0.2\n"), "line 2: \"10.0.0.2\" is not a server's address"),

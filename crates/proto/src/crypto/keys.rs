@@ -92,6 +92,9 @@ impl RoleId {
     }
 }
 
+/// The position of the key that nobody holds, with which an endpoint calls once its own has been revoked.
+const NOT_IN_THE_FILE: usize = usize::MAX;
+
 /// The keys that an endpoint holds. It calls with the first, and accepts callers with any.
 ///
 /// A key may have a name, which is the role of whoever calls with it. As text, each line has a key, or a role and a key.
@@ -127,9 +130,16 @@ impl Keys {
 
     /// Each key's role and fingerprint: first the key that calls, and then the others by role.
     pub fn fingerprints(&self) -> Vec<(Option<&str>, KeyId)> {
-        let mut all = Vec::from_iter(self.by_id.values().map(|it| (it.role.as_deref(), it.id)));
-        all.sort_by_key(|&(role, id)| (id != self.first.id, role, id.0));
+        let held = self.by_id.values().filter(|it| it.position != NOT_IN_THE_FILE);
+        let mut all = Vec::from_iter(held.map(|it| (it.role.as_deref(), it.id)));
+        all.sort_by_key(|&(role, id)| (!self.is_first(id), role, id.0));
         all
+    }
+
+    /// Whether calls use this key, unless they are given a role.
+    #[doc(hidden)]
+    pub fn is_first(&self, id: KeyId) -> bool {
+        id == self.first.id
     }
 
     /// Whether `role` can name a key. A name is shorter than a key, so no key is ever shown in the place of one.
@@ -189,7 +199,6 @@ impl Keys {
     /// or it alone is missing at an end. If no key of the first key's role is left, calls use one that nobody holds.
     #[doc(hidden)]
     pub fn less_those_gone_from(&self, text: &str, damage: Option<Damage>) -> Option<Self> {
-        const NOT_IN_THE_FILE: usize = usize::MAX;
         let is_meant = |line: &&str| !is_set_aside(line);
         let (place_of, line_of) =
             (finder_in([text].into_iter()), finder_in(lines_without_comments(text).filter(is_meant)));

@@ -3,6 +3,7 @@
 //! Each `HOST` is a mount of one folder with caches of its own, and `TRUTH` is that folder as its server has it.
 //! No scene depends on how fast the machine is.
 
+mod followed;
 mod traced;
 
 use std::fs::{self, File};
@@ -45,6 +46,9 @@ fn main() {
     };
     run("a replaced name never vanishes", &|| name_never_vanishes(&site()));
     run("a key file that an editor has replaced is read anew", &|| edited_keys(&site()));
+    run("a key file that was missing behind a link is read anew", &|| followed::keys_behind_a_link(&site()));
+    run("a key file that is written in place is read anew", &|| followed::keys_written_in_place(&site()));
+    run("a key file that the other host has replaced is read anew", &|| followed::keys_replaced(&site()));
     run("a replacement keeps its rights", &|| rights_are_kept(&site()));
     run("a folder that is renamed in a commit keeps its old file", &|| renamed_folder(&site()));
     run("a dead host's turn is named", &|| dead_hosts_turn(&site()));
@@ -56,6 +60,7 @@ fn main() {
     run("a patch that keeps the time is not replaced, and a link fails nothing", &|| patched_in_place(site));
     run("a late write to an overwritten draft changes nothing", &|| late_write(&site()));
     run("a file is pushed and pulled", &|| pushed_and_pulled(&site()));
+    run("a members file that was missing is read anew", &|| followed::missing_members(&site()));
     run("a file that a client has just closed can be sent from its server", &|| just_closed(&site()));
 }
 

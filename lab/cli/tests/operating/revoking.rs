@@ -48,3 +48,25 @@ fn a_name_that_no_key_has_changes_nothing_and_is_not_repeated() {
     assert_eq!(fs::read(site.path("keys")).unwrap(), before);
     assert_says(&site.run("revoke old served", 1), "it is not a file");
 }
+
+/// As on NFS, where a name can lead to the former file for a minute.
+#[test]
+fn a_key_is_revoked_in_the_file_that_has_the_name_and_not_in_the_former_one() {
+    let site = Site::new();
+    let (former, leaver) =
+        (format!("old {}\n", site.key.to_hex()), format!("old {}\n", Key::generate().to_hex()));
+    fs::write(site.path("keys"), &former).unwrap();
+    let locked = fs::File::open(site.path("keys")).unwrap();
+    locked.lock().unwrap();
+    let mut revoke = site.start("revoke old");
+    eventually("it has opened the file", || {
+        let open = fs::read_dir(format!("/proc/{}/fd", revoke.id())).unwrap().flatten();
+        open.flat_map(|it| it.path().read_link()).any(|path| path.ends_with("keys"))
+    });
+    fs::rename(site.path("keys"), site.path("former")).unwrap();
+    fs::write(site.path("keys"), &leaver).unwrap();
+    locked.unlock().unwrap();
+    assert!(revoke.wait().success());
+    let texts = ["keys", "former"].map(|name| fs::read_to_string(site.path(name)).unwrap());
+    assert_eq!(texts, [format!("# {leaver}"), former]);
+}

@@ -5,7 +5,6 @@
 
 use std::path::Path;
 use std::time::Duration;
-use std::{fs, io};
 
 use super::{Service, ServiceError, list};
 
@@ -32,13 +31,14 @@ pub(super) fn follow(service: &Service, path: &Path) -> Result<(), ServiceError>
     service.repeat("lb-service-file", reread).map(drop).map_err(ServiceError::Threads)
 }
 
+/// Comments may be in any encoding.
 fn read(path: &Path) -> Result<String, String> {
-    let bytes = fs::metadata(path).and_then(|found| match found.is_file() && found.len() <= MAX_FILE_BYTES {
-        true => crate::base::paths::read_afresh(path),
-        false => Err(io::Error::other(format!("give a plain file of at most {} MiB", MAX_FILE_BYTES >> 20))),
-    });
-    String::from_utf8(bytes.map_err(|error| error.to_string())?)
-        .map_err(|_| "it is not UTF-8; save it in that encoding".into())
+    // An error here may come from a cache, so only the reading's counts.
+    if path.metadata().is_ok_and(|found| !found.is_file() || found.len() > MAX_FILE_BYTES) {
+        return Err(format!("give a plain file of at most {} MiB", MAX_FILE_BYTES >> 20));
+    }
+    let bytes = crate::base::paths::read_afresh(path).map_err(|error| error.to_string())?;
+    Ok(String::from_utf8_lossy(&bytes).into())
 }
 
 /// No name has a space, a comma, a semicolon, a quotation mark or a byte-order mark, so all of those only separate names.
@@ -46,11 +46,23 @@ fn parse(text: &str) -> Result<Vec<String>, String> {
     let separates = |it: char| it.is_whitespace() || ",;\"'\u{feff}".contains(it);
     let mut names = Vec::new();
     for (number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
-        let listed = line.split_once('#').map_or(line, |(listed, _comment)| listed);
+        let listed = without_comment(line);
+        if listed.contains(char::REPLACEMENT_CHARACTER) {
+            return Err(format!("line {number} is not UTF-8; save the file in that encoding"));
+        }
         for name in listed.split(separates).filter(|name| !name.is_empty()) {
             list::host_and_port(name).map_err(|error| format!("line {number}: {error}"))?;
             names.push(name);
         }
     }
     list::checked(names.into_iter().map(String::from)).map_err(|error| error.to_string())
+}
+
+/// A line that begins as a comment does in other kinds of file is one too. It must not list the member that it sets aside.
+fn without_comment(line: &str) -> &str {
+    let line = line.trim_start_matches('\u{feff}').trim_start();
+    if line.starts_with(';') || line.starts_with("//") {
+        return "";
+    }
+    line.split_once('#').map_or(line, |(listed, _comment)| listed)
 }
