@@ -100,9 +100,7 @@ impl<T> Caller<T> {
     /// Gives the calls of a retired peer's unsent bundle to the peer that has taken its place.
     #[cold]
     pub(super) fn rejoin(&mut self, key: BundleKey) {
-        if self.bundles.contains_key(key) {
-            self.unpack(key).into_iter().for_each(|(handle, call)| self.repack(handle, call));
-        }
+        self.unpack(key).into_iter().for_each(|(handle, call)| self.repack(handle, call));
     }
 
     /// Frees an unsent bundle, and returns its open calls.

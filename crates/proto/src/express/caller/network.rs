@@ -178,9 +178,8 @@ impl<T> Caller<T> {
         {
             return None;
         }
-        let deadlines =
-            peer.unsent.iter().filter_map(|&bundle| Some(self.bundles.get(bundle)?.class.deadline));
-        let until = patient_until(peer.handshake.as_ref()?.began, deadlines.min().unwrap_or(Time::NEVER));
+        let deadline = peer.unsent.earliest_deadline(|bundle| Some(self.bundles.get(bundle)?.class.deadline));
+        let until = patient_until(peer.handshake.as_ref()?.began, deadline);
         (!believes(now >= until)).then_some(until)
     }
 

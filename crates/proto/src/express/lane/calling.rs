@@ -177,6 +177,12 @@ impl<T> Express<T> {
         self.caller.monitor().is_suspect(peer)
     }
 
+    /// The most unsent bundles that one pass has looked at since this was last asked.
+    #[cfg(test)]
+    pub(crate) fn take_most_looks(&mut self) -> usize {
+        std::mem::take(&mut self.caller.most_looks)
+    }
+
     /// Ends every call. Those that can leave now do so first, since one may be the last word of a stream.
     pub(super) fn close_calls(&mut self) {
         let Self { caller, hedges, hooks, ended, now, .. } = self;

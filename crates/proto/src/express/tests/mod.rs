@@ -5,6 +5,7 @@
 mod arena;
 pub mod attacks;
 #[cfg(test)]
+mod backlogs;
 mod bounds;
 #[cfg(test)]
 mod calls;
