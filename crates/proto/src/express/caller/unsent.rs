@@ -13,8 +13,8 @@ use smallvec::SmallVec;
 use super::bundle::BundleKey;
 use crate::units::Time;
 
-/// A look goes no further than so many bundles that stay. That is enough for a few of each kind that waits for something else.
-const FRONT_BUNDLES: usize = 16;
+/// A look goes no further than so many bundles that stay. `journal/decisions/a-pass-has-a-budget-of-looks.md` has the experiments.
+const FRONT_BUNDLES: usize = 32;
 
 /// A bundle's place among those of its peer that wait. None is given twice, and the default is never given.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,6 +76,17 @@ impl Unsent {
         self.new.pop();
     }
 
+    /// Whether any bundle has been looked at and had to stay.
+    #[inline]
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Whether a look may leave any bundle out.
+    pub fn needs_sweep(&self) -> bool {
+        self.waiting.len() > FRONT_BUNDLES
+    }
+
     /// The newest first.
     #[inline]
     pub fn latest(&self) -> impl Iterator<Item = BundleKey> {
@@ -94,11 +105,7 @@ impl Unsent {
     }
 
     /// The next of the waiting bundles for a `walk` to take up. If its pass `has_budget` no more, it still has the oldest few.
-    #[inline]
     pub fn next_waiting(&mut self, walk: &mut Walk, has_budget: bool) -> Option<BundleKey> {
-        if self.waiting.is_empty() {
-            return None;
-        }
         let is_in_front = walk.stayed < FRONT_BUNDLES;
         if walk.sweeps && !is_in_front {
             walk.reached = walk.reached.max(self.swept);
@@ -126,14 +133,10 @@ impl Unsent {
         }
     }
 
-    /// The `nth` of the bundles that have not been looked at. After the last, it forgets them all.
+    /// Takes out the bundles that have not been looked at. Those that stay are to be [kept](Self::keep).
     #[inline]
-    pub fn take_new(&mut self, nth: usize) -> Option<BundleKey> {
-        let bundle = self.new.get(nth).copied();
-        if bundle.is_none() {
-            self.new.clear();
-        }
-        bundle
+    pub fn take_new(&mut self) -> SmallVec<[BundleKey; 2]> {
+        std::mem::take(&mut self.new)
     }
 
     /// Has a new bundle wait.

@@ -9,7 +9,7 @@ use crate::{Failure, MAX_TIMEOUT, NewCall, Refusal};
 
 const STEP_CALLS: usize = 50;
 /// The budget of a pass, and the oldest few bundles of each peer of a step.
-const MOST_LOOKS: usize = 1_500;
+const MOST_LOOKS: usize = 2_200;
 
 fn peer(nth: usize) -> SocketAddr {
     at(1 + (nth / 16) as u8, (nth % 16) as u16)
