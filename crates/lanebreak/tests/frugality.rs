@@ -1,9 +1,12 @@
 //! What an endpoint must not spend. A file of its own, because these look at the whole process.
 
 use std::alloc::System;
+use std::net::UdpSocket;
+use std::process::Command;
 use std::time::Duration;
 
 use lanebreak::{Bytes, Endpoint, Handler, Key};
+use lanebreak_test_support::{expect_excess, in_own_process};
 use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
 
 #[global_allocator]
@@ -47,4 +50,26 @@ fn a_short_call_allocates_once_at_each_end_and_an_idle_endpoint_sleeps() {
     let before = cpu_time();
     std::thread::sleep(Duration::from_secs(1));
     assert!(cpu_time() - before < Duration::from_millis(10), "{:?}", cpu_time() - before);
+}
+
+/// P2. A process that wakes has all of its overdue calls to end before the last is told, so each must take next to no work.
+#[test]
+fn ending_the_calls_that_a_pause_has_made_overdue_allocates_next_to_nothing() {
+    const CALLS: usize = 12_000;
+    in_own_process(|| {
+        let silent = Vec::from_iter((0..12).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()));
+        let peers = Vec::from_iter(silent.iter().map(|socket| socket.local_addr().unwrap()));
+        let client = Endpoint::builder().keys(Key::from([7; 32])).bind("127.0.0.1:0").unwrap();
+        let calls = Vec::from_iter((0..CALLS).map(|nth| client.call(peers[nth % 12], "get", "")));
+        std::thread::sleep(Duration::from_millis(200));
+        let mut pause = Command::new("sh");
+        pause.args(["-c", "kill -STOP $PPID; sleep 2; kill -CONT $PPID"]);
+        let region = Region::new(ALLOCATOR);
+        assert!(pause.status().unwrap().success());
+        calls.into_iter().for_each(|call| _ = call.wait().unwrap_err());
+        let uses = region.change().allocations + region.change().deallocations;
+        // Each call's slot has to be freed.
+        let bug = "bug-overdue-calls-end-slowly-after-a-pause";
+        expect_excess(bug, "uses of the allocator", uses, CALLS * 3 / 2..=CALLS * 10);
+    });
 }

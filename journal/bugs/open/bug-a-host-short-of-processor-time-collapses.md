@@ -1,6 +1,6 @@
 # A host that is short of processor time fails more calls than it must
 
-Found as: a stress trial, and `lanebreak mesh`
+Found as: a stress trial, and `lanebreak mesh`; an independent review of 0e476101, limits-4
 
 Kind: Calls that fail though their load fits
 
@@ -19,6 +19,9 @@ Calls then also end late: after up to 2.9 s, which includes the wait for the thr
 
 `lanebreak mesh crowded` carries about 210,000 calls a second over either transport. At 260,000, for 3 s, 234,415 of our calls failed and 74,064 ended late. TCP had 34,990 and 483,873.
 `lanebreak mesh hot` has [collapsed too](../../decisions/a-steps-timeline.md#the-drivers-policies), but only with a trial's switch. That was not traced.
+
+The review gave one host of four 9% of a core by a control group. In three runs 21,797 to 27,711 of 107,996 calls failed, and over TCP none, whose slowest took 0.3 s.
+With steps alone, TCP failed no call at 5% of a core, and Lanebreak failed calls at 8%. At those limits a call costs the throttled host about 4 us over TCP, and 7 here. The cipher, copies and a growing heap each take 6 to 15%.
 
 ## Cause
 
@@ -40,6 +43,9 @@ A backlog of 0.4 s did much better, but refused loads that fit. The profile of a
 They carry at least 75,000 at their best, so that is two thirds at most. At four times the load, they finish about 4,000 a second, and over TCP 35,000: merely making and refusing those calls filled the cores.
 
 [A pass now starts no more calls than it can send](../../decisions/a-pass-finishes-what-it-starts.md). A mesh of 48 then keeps most of its rate at up to 1.7 times its capacity. At five times it finishes almost nothing.
+
+At 7% of a core, the review tried keeping the gate's tables, more slabs, no takeover by the background thread, and TCP's settings for the allocator. Each failed about as many calls as before. With no gates, 8,054 to 13,931 calls ended unknown, for none.
+[Its changes for long calls](bug-a-mesh-of-pages-spends-its-cores-on-messages-that-wait.md#what-was-tried) left 17,628 failures at 9%. [A backlog's small batches](bug-a-backlog-makes-short-calls-no-cheaper.md) and [a mesh at four times its capacity](bug-an-overloaded-mesh-never-shuts-its-door.md) have entries of their own.
 
 ## Test
 

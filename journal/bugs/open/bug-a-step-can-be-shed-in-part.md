@@ -1,6 +1,6 @@
 # A step can be shed in part
 
-Found as: an independent review, journal-57 and record-6
+Found as: an independent review, journal-57 and record-6; an independent review of 0e476101, history-7
 
 Kind: Restarts, failover and the rest
 
@@ -39,6 +39,9 @@ Deleting that rule keeps P25 in this load, and finishes as many whole steps. In 
 
 But most of those calls are between healthy hosts, and `a_mesh_with_one_throttled_host_fails_no_call` allows 75,000, as it did for bcfcbf23. So the rule stays.
 No rule can meet both: two thirds of the steps must fail, and they have 96,000 calls. The cure is that the throttled host carries its load, [as it does over TCP](bug-a-host-short-of-processor-time-collapses.md).
+
+The review of 0e476101 showed that case on real processes, with an overloaded server that kept being stopped. In five runs 573, 586, 567, 571 and 7 of about 5,200 shed steps ran in part, and none in four runs of its control.
+One of its records has about 700 such steps with no stop, on full cores, which it could not repeat. [Hedged calls](bug-a-shed-step-runs-its-hedged-calls.md) are a further case.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # The built-in `starve` collapses on real processes
 
-Found as: pages-4
+Found as: pages-4; an independent review of 0e476101, limits-2 and limits-3
 
 Kind: Calls that fail though their load fits
 
@@ -143,3 +143,28 @@ In record-4 a push that finishes costs about 20 switches of threads, and 3 over 
 ## On the lane of bundles
 
 Four runs of five on four calm cores now fail no call, and the other failed 6,493. So the test no longer demands that the bug shows.
+
+## A backlog makes no push cheaper
+
+The review of 0e476101 showed it in three runs of three each. TCP failed no call.
+
+| Load | Failed calls | With [five rough changes](bug-a-mesh-of-pages-spends-its-cores-on-messages-that-wait.md#what-was-tried) |
+|---|---|---|
+| `starve` on three cores, at 9 Gbit/s for 6 s. TCP's slowest call took 1.0 s | 9,537 to 11,058 of 52,887 | None in four runs of six; 739; 3,828 |
+| Pushes of 100 KB on two cores, at 6 Gbit/s. TCP's took 0.02 s | 4,687 to 12,501 of 29,977 | None in five of six; 3,117 |
+
+`starve`'s own 3 s on four cores failed none only because it ended before its backlog was too long: it carried 6.6 to 6.9 Gbit/s of 9.3.
+
+The rate stays level beyond the knee, so backpressure works. But each push makes its whole round of sends and wakings alone, however many wait:
+
+| For a push of 128 KB | Sends | System calls | Switches | us in all | Cipher | Kernel's sends and reads | Sleeping and waking | All else |
+|---|---|---|---|---|---|---|---|---|
+| Lanebreak | 8.7 | 61 | 15 | 585 | 65 | 142 | 80 | 261 |
+| TCP, which encrypts nothing | 1.8 | 25 | 9.6 | 284 | 0 | 146 | 50 | 66 |
+
+Two rules prevent batches. A waiting push leaves as soon as one has ended (`release_pushes` in `express/caller/pushes.rs`). And one send of grants asks for two quanta at most, which is about one such message (`bulk/scheduler/grants.rs`).
+Changes 5 and 4 of that list undo them, and each alone saves about a fifth. They move the limit, and do not remove it.
+
+An expected failure counts the moments at which waiting pushes leave. There are 2,872 for 2,872 pushes. With those two changes there are 207 for 3,287, and it passes. The simulated test `short_of_cores` gains nothing by them.
+
+    cargo nextest run -p lanebreak-proto push_batches

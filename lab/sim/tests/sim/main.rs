@@ -7,6 +7,7 @@ mod fitting;
 mod loads;
 mod lone_calls;
 mod long_messages;
+mod meshes;
 mod model;
 mod overload;
 mod pages;

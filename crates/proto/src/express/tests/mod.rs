@@ -31,9 +31,13 @@ mod liveness;
 mod long;
 mod member;
 #[cfg(test)]
+mod outages;
+#[cfg(test)]
 mod restarts;
 #[cfg(test)]
 mod sessions;
+#[cfg(test)]
+mod shedding;
 #[cfg(test)]
 mod slow_methods;
 mod weather;
