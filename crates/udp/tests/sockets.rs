@@ -88,6 +88,37 @@ fn a_socket_whose_batches_are_refused_sends_packet_by_packet_from_then_on() {
 }
 
 #[test]
+fn a_route_that_refuses_batches_does_not_end_batching_to_other_peers() {
+    use std::os::fd::AsRawFd;
+    if !has_ipv6() {
+        return;
+    }
+    let [sender, refusing, other] =
+        ["[::]:0", "127.0.0.1:0", "[::1]:0"].map(|address| bind(address, &Options::default()));
+    // Linux refuses GSO without checksums, and this option holds only for IPv4. So it stands for one peer's route.
+    let (fd, on) = (sender.as_fd().as_raw_fd(), 1_i32);
+    #[allow(unsafe_code)]
+    // SAFETY: the pointer and the length describe `on`.
+    let result =
+        unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_NO_CHECK, (&raw const on).cast(), 4) };
+    assert_eq!(result, 0);
+    let arrives_as_one_batch = || {
+        sender.send(&envelope(other.local_addr()), &[7; 3_000]).unwrap();
+        wait([other.as_fd()], None, &Doorbell::new().unwrap(), Some(PATIENCE));
+        let mut inbox = Inbox::new(4);
+        other.receive(&mut inbox).unwrap();
+        inbox.iter_mut().any(|batch| batch.bytes.len() == 3_000)
+    };
+    if !arrives_as_one_batch() {
+        return lanebreak_test_support::skip("this kernel does not carry batches whole");
+    }
+    sender.send(&envelope(refusing.local_addr()), &[7; 3_000]).unwrap();
+    lanebreak_test_support::expect_failure("bug-one-route-ends-batching-for-every-peer", "split", || {
+        assert!(arrives_as_one_batch(), "the other peer's batch was split");
+    });
+}
+
+#[test]
 fn a_wildcard_socket_answers_ipv4_from_the_address_that_was_called() {
     let wildcards = if has_ipv6() { &["0.0.0.0:0", "[::]:0"][..] } else { &["0.0.0.0:0"] };
     for wildcard in wildcards {

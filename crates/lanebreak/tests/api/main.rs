@@ -22,6 +22,7 @@ mod one_way;
 mod operating;
 mod paths;
 mod pieces;
+mod queues;
 mod readers;
 mod readiness;
 mod roles;

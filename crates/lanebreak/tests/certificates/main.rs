@@ -4,6 +4,7 @@ mod files;
 mod identities;
 mod lifetimes;
 mod moving;
+mod restarts;
 mod strangers;
 
 use std::net::SocketAddr;

@@ -5,6 +5,7 @@
 
 mod counter;
 mod hosts;
+mod limited_peers;
 
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

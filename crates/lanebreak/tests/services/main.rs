@@ -2,6 +2,7 @@
 
 mod calls;
 mod dns;
+mod families;
 mod files;
 mod floating_addresses;
 mod forks;

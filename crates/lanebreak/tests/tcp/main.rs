@@ -1,5 +1,6 @@
 //! The fallback to TCP, between real endpoints behind a firewall. Each test has a network of its own.
 
+mod distance;
 mod falling_back;
 mod holders;
 mod proxies;
