@@ -8,7 +8,7 @@ It also compared the promises with bcfcbf23's, and followed up an earlier readin
 `a_connection_for_pages_that_is_dropped_in_silence_is_replaced` is new. Its first form failed 3 runs of 75 under stalls, and 79b33c91 rewrote it with the cause untraced.
 It still demands a new connection, and then pages. But it no longer shows that the server gives the old connection up, and no other test does.
 
-Two guides came to promise less after a review had shown that the product broke them. Neither sentence was ever released. Both faults are now listed among [those that have no test](faults-that-have-no-test.md).
+Two guides came to promise less after a review had shown that the product broke them. Neither sentence was ever released. [One fault](../bugs/fixed/bug-a-call-into-a-buffer-stayed-with-a-dead-member.md) has since been mended, and [the other](../bugs/open/bug-the-fallback-to-tcp-is-slow-at-long-round-trips.md) has a test.
 
 | Guide | It promised | It now says | What is missing |
 |---|---|---|---|

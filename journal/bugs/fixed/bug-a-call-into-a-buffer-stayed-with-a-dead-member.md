@@ -4,7 +4,7 @@ Found as: an independent review of 0e476101, history-4
 
 ## How it showed
 
-A declared call to `by_key(key).or_next()` read into a buffer, and its member was killed while the handler ran. 10 calls of 10 timed out, though the other member could answer. Without a buffer none did. That broke P163, and had been known with no test.
+A declared call to `by_key(key).or_next()` read into a buffer, and its member was killed while the handler ran. 10 calls of 10 timed out, though the other member could answer. Without a buffer none did. That broke P163, and had been known with no test: in [an earlier review](bug-a-declared-call-did-not-wait-for-its-buffer.md), a member that stayed dead timed out 11 such calls in 10 kills.
 
 ## Cause
 

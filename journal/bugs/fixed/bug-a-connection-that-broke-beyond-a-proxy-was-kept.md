@@ -5,7 +5,7 @@ Found as: an independent review of 0e476101, lane-7 and reports-5, and C23 of it
 ## How it showed
 
 UDP was blocked, and a caller reached its server through a proxy. A firewall forgot the proxy's connections to the server. All calls of the next 100 s failed, while a new caller was served.
-With no proxy, a peer's connections that were dropped together were found one after another, and a pull of 6 MB failed in 5 trials of 89.
+With no proxy, a peer's connections that were dropped together were found one after another, in 0.55 to 0.8 s each, and a pull of 6 MB failed in 5 trials of 89.
 
 ## Cause
 
