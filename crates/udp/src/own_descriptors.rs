@@ -7,7 +7,7 @@ use std::{fs, io, thread};
 
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::signal::SigSet;
-use nix::sys::statfs::statfs;
+use nix::sys::statfs::{Statfs, fstatfs, statfs};
 
 use crate::lasting_file::whole_file;
 use crate::sys::check;
@@ -36,14 +36,15 @@ pub fn read_without_descriptors(path: &Path) -> io::Result<Vec<u8>> {
 fn read_and_close(path: &Path) -> io::Result<Vec<u8>> {
     const NFS: u32 = 0x6969;
     const SMB: [u32; 2] = [0xff53_4d42, 0xfe53_4d42];
-    let kind = statfs(path).map_or(0, |system| system.filesystem_type().0 as u32);
-    if kind == NFS {
+    let kind = |system: Statfs| system.filesystem_type().0 as u32;
+    let is_on_nfs = statfs(path).map(kind) == Ok(NFS);
+    if is_on_nfs {
         // Another program may hold a delegation. Only a listing of the folder then shows that the name leads to a new file.
         _ = path.canonicalize().and_then(|real| fs::read_dir(real.with_file_name("."))?.next().transpose());
     }
-    let flags = if kind == NFS { libc::O_DIRECT } else { 0 };
+    let flags = if is_on_nfs { libc::O_DIRECT } else { 0 };
     let (mut file, mut bytes) = (fs::File::options().read(true).custom_flags(flags).open(path)?, Vec::new());
-    if SMB.contains(&kind) {
+    if !is_on_nfs && fstatfs(&file).is_ok_and(|system| SMB.contains(&kind(system))) {
         _ = fcntl(&file, FcntlArg::F_GETLK(&mut whole_file(libc::F_RDLCK)));
     }
     file.read_to_end(&mut bytes).map(|_| bytes)
