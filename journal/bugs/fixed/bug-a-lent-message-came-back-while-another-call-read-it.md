@@ -15,7 +15,7 @@ Each use kept its own reference to `on_return`, and knew of no other. A generato
 ## Fix
 
 A `Lent` counts its open uses, and the end of the last calls `on_return`. A coroutine is a use from when it is made, or the first call could end before the second had started.
-A `Lent` that is sent again after it has come back comes back again. A generator's messages are returned if it raises.
+A `Lent` that is sent again after it has come back comes back again, unless a blocking method refuses that call for an argument's type. A generator's messages are returned if it raises.
 
 To refuse a second use would have been simpler, but one shard for many peers is what `Lent` is for.
 

@@ -22,6 +22,13 @@ A look at a peer walked all of its unsent bundles. A peer with up to 128 of them
 
 [The lists own their state, and a pass has a budget of looks](../../decisions/a-pass-has-a-budget-of-looks.md). `LONG_BACKLOG` is gone.
 
+The healing test is unchanged. It ran 30 times on each version, side by side on two cores each, while compilers used the machine's spare time:
+
+| The latest call of a run | Median | Worst five | Runs that failed |
+|---|---|---|---|
+| 0e476101 | 30 ms | 77, 79, 83, 118 and 134 ms | 2 |
+| Mended | 28 ms | 32, 34, 36, 37 and 42 ms | 0 |
+
 ## Test
 
 With a counter added to 0e476101, it fails there.

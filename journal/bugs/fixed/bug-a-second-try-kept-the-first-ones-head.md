@@ -24,7 +24,7 @@ On 0e476101, with two responses of 60 KB on a link of 6 Mbit/s:
 | Another method, 1 byte | 0 |
 | The same method, 20 KB | 6 |
 
-The review did not record its requests' length, so that they were long is an inference.
+The mended code has none wrong in the last row. The review did not record its requests' length, so that they were long is an inference.
 
 ## Fix
 
