@@ -275,19 +275,26 @@ impl Search<'_> {
         if is_listed && top.is_root() {
             return Ok(vec![path]);
         }
+        let mut may_end_here = is_listed;
         let shown = self.chain[1..].iter().filter(|it| !self.trust.lists(it));
         for issuer in self.trust.listed().chain(shown).filter(|it| it.subject == top.issuer) {
-            if path.iter().any(|it| it.has_holder_of(issuer)) {
-                continue;
-            }
             let too_many = || Distrust::Unusable("too many CAs have the names of its issuers".into());
             self.tries_left.set(self.tries_left.get().checked_sub(1).ok_or_else(too_many)?);
             let signed = top.is_issued_by(issuer);
-            if signed == Signed::Yes || signed == Signed::Perhaps && is_listed {
-                ways.extend(self.ways_up([&path[..], std::slice::from_ref(issuer)].concat())?);
+            if signed == Signed::No || signed == Signed::Perhaps && !is_listed {
+                continue;
+            }
+            if let Some(place) = path.iter().position(|it| it.has_holder_of(issuer)) {
+                // Listed CAs may have certified each other. But a loop of the peer's making would hide `issuer` and the CAs above it.
+                let is_the_files_own = path[place..].iter().all(|it| self.trust.lists(it));
+                may_end_here &= is_the_files_own || !self.trust.lists(issuer);
+            } else {
+                let higher = self.ways_up([&path[..], std::slice::from_ref(issuer)].concat())?;
+                may_end_here &= higher.is_empty() && !self.trust.lists(issuer);
+                ways.extend(higher);
             }
         }
-        if ways.is_empty() && is_listed {
+        if may_end_here {
             ways.push(path);
         }
         Ok(ways)

@@ -109,6 +109,47 @@ fn a_peer_cannot_hide_a_revoked_ca_that_lies_between_two_listed_ones() {
 }
 
 #[test]
+fn a_loop_in_a_peers_chain_hides_no_listed_ca() {
+    let root = Authority::new("root");
+    let policy = root.intermediate("policy");
+    let [issuing, sibling] = ["issuing", "sibling"].map(|name| policy.intermediate(name));
+    let listed = [&issuing, &sibling, &policy, &root].map(Authority::certificate).concat();
+    let [before, after] = [root.crl(&[]), root.crl(&[&policy.serial])].map(|crl| trust(&[&listed], &[&crl]));
+    for certifier in [&issuing, &sibling] {
+        let mut peer = issuing.issue(&[WORKER]);
+        peer.certificate += &policy.certified_again(Some(certifier), |_| ());
+        let accepted = verify(&before, &peer).unwrap();
+        assert_eq!(verdict(&after, &peer), Err(Distrust::Revoked));
+        assert_eq!(after.check_again(&accepted), Err(Distrust::Revoked));
+    }
+}
+
+#[test]
+fn a_loop_that_closes_above_a_second_listed_ca_hides_no_root() {
+    let root = Authority::root_with("root", |it| it.not_after = (SystemTime::now() - HOUR).into());
+    let policy = root.intermediate("policy");
+    let issuing = policy.intermediate("issuing");
+    let listed = [&issuing, &policy, &root].map(Authority::certificate).concat();
+    let mut peer = issuing.issue(&[WORKER]);
+    let sibling = policy.intermediate("sibling");
+    peer.certificate +=
+        &root.certified_again(Some(&sibling), |it| it.not_after = (SystemTime::now() + HOUR).into());
+    assert_eq!(verdict(&trust(&[&listed, &sibling.certificate()], &[]), &peer), Err(Distrust::Expired));
+}
+
+#[test]
+fn two_cas_may_have_certified_each_other() {
+    let [first, second] = ["first", "second"].map(Authority::new);
+    let crossed = [(&first, &second), (&second, &first)].map(|(ca, by)| ca.certified_again(Some(by), |_| ()));
+    let mut peer = first.issue(&[WORKER]);
+    assert_eq!(verdict(&trust(&[&crossed.concat()], &[]), &peer), Ok(()));
+    peer.certificate += &crossed.concat();
+    for listed in [&first.root, &second.root, &crossed[0], &crossed[1]] {
+        assert_eq!(verdict(&trust(&[listed], &[]), &peer), Ok(()));
+    }
+}
+
+#[test]
 fn an_intermediate_may_be_the_only_anchor_even_beside_a_namesake_of_its_root() {
     let (root, namesake) = (Authority::new("root"), Authority::new("root"));
     let issuing = root.intermediate("issuing");
