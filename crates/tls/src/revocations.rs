@@ -59,8 +59,12 @@ impl Crls {
             [certificate, _, ..] => (certificate, &path[1..]),
             _ => return false,
         };
-        let signers = self.signers.iter().chain(others);
+        // If the certificate's own signature cannot be checked, the path may have taken a namesake for its issuer.
+        let may_be_its_issuer =
+            |ca: &Certificate| certificate.is_issued_by(ca) >= certificate.is_issued_by(&above[0]).max(Signed::Perhaps);
+        let signers = self.signers.iter().chain(others.clone());
         self.is_revoked_by(certificate, &above[0])
+            || others.clone().any(|ca| self.is_revoked_by(certificate, ca) && may_be_its_issuer(ca))
             || self.lists.iter().filter(|crl| crl.lists(certificate)).any(|crl| {
                 let mut named = signers.clone().filter(|signer| signer.subject == crl.issuer);
                 named.any(|signer| self.may_revoke(signer, certificate, above) && crl.is_signed_by(signer))

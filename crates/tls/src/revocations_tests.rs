@@ -13,12 +13,18 @@ fn signer(above: &Authority, name: &str, usages: &[KeyUsagePurpose]) -> Authorit
 }
 
 /// Runs a script in the folder. `ca DIR NAME KEY` makes a root there, `issue DIR` its peer.crt, and `crl DIR OPTIONS` its ca.crl.
+/// `below DIR EXTENSION OPTIONS` makes the CA `below` under it. What a CA issues has the serial number that its CRL lists.
 fn openssl(folder: &Folder, script: &str) {
     let functions = r#"
         ca() { mkdir $1; : >$1/index; openssl req -x509 -newkey $3 -nodes -subj /CN=$2 -keyout $1/ca.key -out $1/ca.crt; }
         issue() {
             openssl req -newkey ed25519 -nodes -subj /CN=peer -addext subjectAltName=DNS:peer -keyout $1/peer.key $2 |
                 openssl x509 -req -CA $1/ca.crt -CAkey $1/ca.key -set_serial 4096 -copy_extensions copy -out $1/peer.crt
+        }
+        below() {
+            mkdir below; printf 'basicConstraints=CA:TRUE\n%s\n' "$2" >below/extensions
+            openssl req -newkey ed25519 -nodes -subj /CN=below -keyout below/ca.key |
+                openssl x509 -req -CA $1/ca.crt -CAkey $1/ca.key -set_serial 4096 -extfile below/extensions -out below/ca.crt $3
         }
         crl() {
             printf '[ca]\ndefault_ca=it\n[it]\ndatabase=index\ndefault_md=default\ndefault_crl_days=1\n' >$1/ca.cnf
@@ -73,6 +79,51 @@ fn a_crl_whose_algorithm_the_provider_lacks_counts_for_no_namesake() {
     assert_eq!(old, Err(Distrust::Revoked));
     expect_failure("bug-a-crl-with-a-rare-algorithm-counts-by-its-name", "the new CA's peer", || {
         assert_eq!(new, Ok(()), "the new CA's peer");
+    });
+}
+
+/// The verdict on the peer of the CA `below`, by the files that a script has made.
+fn verdict_below(script: &str) -> Result<(), Distrust> {
+    let unused = Authority::new("unused");
+    let folder = unused.folder_for("unused");
+    openssl(&folder, &format!("{script}; issue below; cat */ca.crt >ca.crt"));
+    let certificate = std::fs::read_to_string(folder.path("below/peer.crt")).unwrap();
+    verdict(&open(&folder), &Issued { certificate, ..unused.issue(&[]) })
+}
+
+#[test]
+fn a_root_revokes_its_listed_intermediate_with_a_key_or_a_digest_that_the_provider_lacks() {
+    let cases = [
+        ("rsa-pss", ""),
+        ("rsa:1024", ""),
+        ("ed448", ""),
+        ("ec -pkeyopt ec_paramgen_curve:brainpoolP384r1", ""),
+        ("rsa:2048", "-md sha3-256"),
+    ];
+    for (key, options) in cases {
+        let script = format!("ca root root '{key}'; below root ''");
+        assert_eq!(verdict_below(&script), Ok(()), "{key}");
+        let script = format!("{script}; crl root '{options}'; cp root/ca.crl .");
+        assert_eq!(verdict_below(&script), Err(Distrust::Revoked), "{key} {options}");
+    }
+}
+
+/// Two roots with one name. Nothing that the provider can check tells which has certified the CA `below`.
+const IN_DOUBT: &str = "ca old root rsa:2048; ca new root rsa:2048
+    below old authorityKeyIdentifier=none '-sigopt rsa_padding_mode:pss -sigopt rsa_pss_saltlen:max'";
+
+#[test]
+fn a_namesake_of_its_root_does_not_save_a_revoked_intermediate() {
+    assert_eq!(verdict_below(IN_DOUBT), Ok(()));
+    assert_eq!(verdict_below(&format!("{IN_DOUBT}; crl old ''; cp old/ca.crl .")), Err(Distrust::Revoked));
+}
+
+#[test]
+fn a_namesake_does_not_stand_in_for_a_root_that_has_expired() {
+    let expire = "openssl x509 -in old/ca.crt -key old/ca.key -days -1 -out expired; mv expired old/ca.crt";
+    let verdict = verdict_below(&format!("{IN_DOUBT}; {expire}"));
+    expect_failure("bug-a-crl-with-a-rare-algorithm-counts-by-its-name", "it is let in", || {
+        assert!(verdict.is_err(), "it is let in");
     });
 }
 

@@ -6,8 +6,9 @@ use std::sync::{Arc, RwLock};
 use rustls::pki_types::SubjectPublicKeyInfoDer;
 use webpki::RawPublicKeyEntity;
 use x509_parser::asn1_rs::{BitString, Oid};
-use x509_parser::oid_registry::{OID_KEY_TYPE_EC_PUBLIC_KEY, OID_PKCS1_RSAENCRYPTION, OID_PKCS1_SHA1WITHRSA};
+use x509_parser::oid_registry::OID_PKCS1_SHA1WITHRSA;
 use x509_parser::prelude::{AlgorithmIdentifier, FromDer, SubjectPublicKeyInfo};
+use x509_parser::public_key::PublicKey;
 
 use crate::certificate::Certificate;
 use crate::der::Item;
@@ -17,13 +18,13 @@ use crate::{read, write};
 /// A stranger chooses the keys in its chain, so only this many answers are kept.
 const MAX_ANSWERS: usize = 64;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Signed {
-    Yes,
     No,
-    /// The key is of the right kind, and nothing speaks against it. But the algorithm is SHA-1, or one that the provider lacks, such as
-    /// RSA-PSS with OpenSSL 3.0's length of salt. That is enough to shut somebody out, and never to let somebody in.
+    /// Nothing speaks against it. But the algorithm is SHA-1, or the provider lacks the algorithm or the key's curve or size. RSA-PSS
+    /// with OpenSSL 3.0's length of salt is one such. That is enough to shut somebody out, and never makes a CA trusted.
     Perhaps,
+    Yes,
 }
 
 /// What is known of one signature. A revoked caller could otherwise have a long CRL hashed for each of its tries.
@@ -62,27 +63,27 @@ fn check(mut der: &[u8], public_key: &[u8]) -> Option<Signed> {
         return None;
     };
     let (_, signature) = BitString::from_der(signature.whole).ok()?;
-    let all = PROVIDER.signature_verification_algorithms.all;
-    let known = Vec::from_iter(all.iter().filter(|it| *it.signature_alg_id() == *algorithm.contents));
-    if !known.is_empty() {
+    let (_, key) = SubjectPublicKeyInfo::from_der(public_key).ok()?;
+    let key_algorithm = Item::take(&mut Item::take(&mut &public_key[..])?.contents)?;
+    let known = PROVIDER.signature_verification_algorithms.all.iter().find(|it| {
+        *it.signature_alg_id() == *algorithm.contents && *it.public_key_alg_id() == *key_algorithm.contents
+    });
+    let has_odd_size = matches!(key.parsed(), Ok(PublicKey::RSA(rsa)) if !(2048..=8192).contains(&rsa.key_size()));
+    if let Some(&known) = known.filter(|_| !has_odd_size) {
         let key = SubjectPublicKeyInfoDer::from(public_key);
         let key = RawPublicKeyEntity::try_from(&key).ok()?;
-        let is_signed =
-            known.iter().any(|it| key.verify_signature(**it, data.whole, &signature.data).is_ok());
-        return is_signed.then_some(Signed::Yes);
+        return key.verify_signature(known, data.whole, &signature.data).ok().map(|()| Signed::Yes);
     }
     let (_, algorithm) = AlgorithmIdentifier::from_der(algorithm.whole).ok()?;
-    let (_, key) = SubjectPublicKeyInfo::from_der(public_key).ok()?;
     let is_plausible = match algorithm.algorithm == OID_PKCS1_SHA1WITHRSA {
         true => x509_parser::verify::verify_signature(&key, &algorithm, &signature, data.whole).is_ok(),
-        false => is_for(&algorithm.algorithm, &key.algorithm.algorithm),
+        false => family_of(&algorithm.algorithm).is_none_or(|it| family_of(&key.algorithm.algorithm) == Some(it)),
     };
     is_plausible.then_some(Signed::Perhaps)
 }
 
-/// Whether a signature's `algorithm` is one for that kind of `key`.
-fn is_for(algorithm: &Oid<'_>, key: &Oid<'_>) -> bool {
-    let families =
-        [("1.2.840.113549.1.1.", OID_PKCS1_RSAENCRYPTION), ("1.2.840.10045.4.", OID_KEY_TYPE_EC_PUBLIC_KEY)];
-    families.iter().any(|(arc, kind)| key == kind && algorithm.to_id_string().starts_with(arc))
+/// Whether a key or a signature is of RSA, ECDSA, Ed25519 or Ed448. `None` if its identifier does not tell, as with SHA-3.
+fn family_of(algorithm: &Oid<'_>) -> Option<usize> {
+    let id = algorithm.to_id_string();
+    ["1.2.840.113549.1.1.", "1.2.840.10045.", "1.3.101.112", "1.3.101.113"].iter().position(|arc| id.starts_with(arc))
 }
