@@ -11,9 +11,9 @@
 | A path builder of our own, with webpki only for signatures | Not built. Strangers' input would meet our code first |
 | **webpki builds the path to the first listed CA, and we carry it on upward** | Chosen. What we add can only refuse what webpki has accepted, with the one exception below. One function judges every CA on the path, so the code that pruned the CA file is gone |
 
-Signatures above webpki's path and those of CRLs go to webpki too, by `RawPublicKeyEntity`. The DNS and IP constraints of a higher CA go to it as those of the anchor.
+Signatures above webpki's path and those of CRLs go to webpki too, by `RawPublicKeyEntity`.
 
-**The exception is a CA with URI or directory name constraints**, which webpki always fails. It becomes an anchor without them, even if only the peer shows it, and the way up must then reach a listed CA by signatures that are certain.
+**The exception is a CA with name constraints**, of which webpki fails several kinds. At first we hid only URIs and directory names from it, which took more code and [was not enough](../bugs/fixed/bug-names-within-a-roots-constraints-were-refused.md). Such a CA becomes an anchor without them, even if only the peer shows it, and the way up must then reach a listed CA by signatures that are certain.
 The other way was to give webpki an altered copy of the certificate, and an algorithm that checks the original. That is shorter, and much harder to believe.
 
 webpki's own check of CRLs is still of no use, for [the same reasons as before](certificates.md#crls), and since it knows no separate signer.
@@ -47,14 +47,16 @@ Before that, OpenSSL 3.0 refused five good chains in 450, since it took another 
 
 ## Differences that stay, and that the generator does not make
 
-| We | OpenSSL |
-|---|---|
-| Accept a CA with no CRL, a CRL past its `nextUpdate`, an intermediate or an endpoint's own certificate as the anchor, and five minutes of skew | Refuses |
-| Accept if any path is good, as when a CA was revoked and then certified again | Tries one |
-| Count every CRL of a CA, whatever its date or scope | Reads the best one |
-| Accept `anyExtendedKeyUsage` on a listed CA, and any key usage on a peer's certificate | Refuses with `-purpose` |
-| Do not check a listed intermediate's own DNS names against the CAs above it, or a listed CA's unknown critical extensions | Checks |
-| Refuse a CA's own certificate as a peer's, one with no name, and SHA-1 or a long PSS salt in a peer's chain | Accepts |
-| Count a self-issued CA in a peer's chain toward a path length, as webpki does | Does not |
+Files that worked with 0e476101 must go on working, unless they let in somebody whom the guide shuts out. That rule demands most of these.
 
-Two more are open bugs: [a CA that the file skips](../bugs/open/bug-a-peer-can-hide-a-ca-that-the-ca-file-skips.md), and [rare algorithms](../bugs/open/bug-a-crl-with-a-rare-algorithm-counts-by-its-name.md).
+| We | OpenSSL | Why |
+|---|---|---|
+| Accept a CA with no CRL, a CRL past its `nextUpdate`, an intermediate or an endpoint's own certificate as the anchor, and five minutes of skew | Refuses | The guide promises each |
+| Accept if any path is good, as when a CA was revoked and then certified again, or two have certified each other | Tries one | Those files worked |
+| Accept `anyExtendedKeyUsage` on a listed CA, any key usage on a peer's certificate, and a listed CA's unknown critical extensions | Refuses | Those files worked |
+| Count every CRL of a CA and of its certified signers, whatever its date or scope | Reads the best one | By the guide, a certificate that the CRL file lists is shut out |
+| Refuse a certificate with no name | Accepts | By the guide, a peer has an identity |
+| Refuse a wildcard that covers a name which a CA has excluded | Accepts | By the guide, a CA issues only within its constraints |
+
+The other differences are open bugs: [a CA that the file skips](../bugs/open/bug-a-peer-can-hide-a-ca-that-the-ca-file-skips.md), [rare algorithms](../bugs/open/bug-a-crl-with-a-rare-algorithm-counts-by-its-name.md), and [chains that webpki refuses](../bugs/open/bug-some-chains-that-openssl-accepts-are-refused.md).
+The second question to OpenSSL hides the first of those from the comparison. The generator makes no cross-certificates, rare keys, wildcards, or IP and e-mail constraints, which have tests of their own.

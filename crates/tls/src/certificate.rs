@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustls::pki_types::CertificateDer;
+use x509_parser::oid_registry::OID_X509_EXT_NAME_CONSTRAINTS;
 use x509_parser::prelude::{
     ASN1Time, FromDer, GeneralName, ParsedExtension, X509Certificate, X509Name, X509Version,
 };
@@ -28,6 +29,8 @@ pub struct Certificate {
     pub is_ca: bool,
     /// The most CAs that may lie below it.
     pub max_path_length: Option<u32>,
+    /// The value of that extension.
+    pub name_constraints: Option<Box<[u8]>>,
     /// Whether its key usage has `cRLSign`.
     pub signs_crls: bool,
     /// Who else than its issuer may list it in a CRL, by its distribution points.
@@ -67,6 +70,10 @@ impl Certificate {
                 .ok()
                 .flatten()
                 .and_then(|it| it.value.path_len_constraint),
+            name_constraints: x509
+                .get_extension_unique(&OID_X509_EXT_NAME_CONSTRAINTS)
+                .ok()?
+                .map(|it| it.value.into()),
             signs_crls: x509.key_usage().ok().flatten().is_some_and(|it| it.value.crl_sign()),
             crl_issuers,
             usages: match x509.extended_key_usage() {
@@ -104,10 +111,12 @@ impl PartialEq for Certificate {
     }
 }
 
-/// As OpenSSL does, this takes a root with no basic constraints for a CA if it is of version 1, or has `keyCertSign`.
+/// As OpenSSL does, this takes a root with no basic constraints for a CA if it is of version 1, or has `keyCertSign` or Netscape's `sslCA`.
 fn is_ca(x509: &X509Certificate<'_>, is_root: bool) -> bool {
     let (Ok(constraints), Ok(usage)) = (x509.basic_constraints(), x509.key_usage()) else { return false };
-    let is_old_root = is_root && (x509.version() == X509Version::V1 || usage.is_some());
+    let mut extensions = x509.extensions().iter().map(|it| it.parsed_extension());
+    let is_ssl_ca = extensions.any(|it| matches!(it, ParsedExtension::NSCertType(kind) if kind.ssl_ca()));
+    let is_old_root = is_root && (x509.version() == X509Version::V1 || usage.is_some() || is_ssl_ca);
     usage.is_none_or(|it| it.value.key_cert_sign()) && constraints.map_or(is_old_root, |it| it.value.ca)
 }
 

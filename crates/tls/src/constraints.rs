@@ -1,80 +1,82 @@
-//! A CA's name constraints. webpki refuses every URI and directory name that lies under a constraint of its kind.
-//! So those two kinds are hidden from webpki and checked here, by RFC 5280, 4.2.1.10. webpki checks all other kinds.
+//! A CA's name constraints, by RFC 5280, 4.2.1.10.
+//!
+//! webpki refuses every URI, directory name and e-mail address that lies under a constraint of its kind, and a wildcard before a single
+//! label under any DNS constraint. So it is given anchors without their constraints, and all of a path's are checked here.
 
+use std::mem::discriminant;
 use std::sync::Arc;
 
-use rustls::pki_types::TrustAnchor;
-use x509_parser::prelude::{FromDer, GeneralName, GeneralSubtree, X509Certificate};
+use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
 use crate::certificate::{Certificate, Name};
-use crate::der::{Item, wrap};
+use crate::der::Item;
 
-/// The tags of `uniformResourceIdentifier` and `directoryName`.
-const OUR_KINDS: [u8; 2] = [0x86, 0xa4];
+/// The tags of the two lists.
+const PERMITTED: u8 = 0xa0;
+const EXCLUDED: u8 = 0xa1;
 
-/// `ca` as webpki is to see it, and whether that hides any of its constraints. `None` if it is damaged.
-pub fn anchor_of(ca: &Certificate) -> Option<(TrustAnchor<'static>, bool)> {
-    let mut anchor = webpki::anchor_from_trusted_cert(&ca.der).ok()?.to_owned();
-    let (mut shown, mut hides_some) = (Vec::new(), false);
-    // The permitted subtrees, and the excluded ones.
-    for list in Item::all_in(anchor.name_constraints.as_deref().unwrap_or_default())? {
-        let mut subtrees = Vec::new();
-        for subtree in Item::all_in(list.contents)? {
-            match OUR_KINDS.contains(subtree.contents.first()?) {
-                true => hides_some = true,
-                false => subtrees.extend(subtree.whole),
-            }
-        }
-        if !subtrees.is_empty() {
-            shown.extend(wrap(list.tag(), &subtrees));
-        }
-    }
-    anchor.name_constraints = (!shown.is_empty()).then(|| shown.into());
-    Some((anchor, hides_some))
-}
-
-/// Whether the URIs and directory names of the certificates `below` a CA are within its constraints. The peer's own comes first.
+/// Whether the names of the certificates `below` a CA are within its constraints. The peer's own comes first.
 pub fn allow(ca: &Certificate, below: &[Arc<Certificate>]) -> bool {
-    let check = || {
-        let (_, ca) = X509Certificate::from_der(&ca.der).ok()?;
-        let constraints = ca.name_constraints().ok()??.value;
-        for certificate in below[..1].iter().chain(below[1..].iter().filter(|it| !it.is_self_issued())) {
-            let (_, x509) = X509Certificate::from_der(&certificate.der).ok()?;
-            let subject =
-                x509.subject().iter().next().map(|_| GeneralName::DirectoryName(x509.subject().clone()));
-            let others = x509.subject_alternative_name().ok()?;
-            for name in subject.iter().chain(others.iter().flat_map(|it| &it.value.general_names)) {
-                let (permitted, excluded) = (
-                    compare(name, &constraints.permitted_subtrees)?,
-                    compare(name, &constraints.excluded_subtrees)?,
-                );
-                if excluded.contains(&true) || !permitted.is_empty() && !permitted.contains(&true) {
-                    return None;
-                }
-            }
-        }
-        Some(())
-    };
-    check().is_some()
+    let Some(constraints) = &ca.name_constraints else { return true };
+    let mut bound = below[..1].iter().chain(below[1..].iter().filter(|it| !it.is_self_issued()));
+    bound.all(|certificate| check(constraints, certificate).is_some())
 }
 
-/// Whether `name` is within each of the `subtrees` of its own kind. `None` if that cannot be told.
-fn compare(name: &GeneralName<'_>, subtrees: &Option<Vec<GeneralSubtree<'_>>>) -> Option<Vec<bool>> {
-    let mut answers = Vec::new();
-    for subtree in subtrees.iter().flatten() {
-        match (name, &subtree.base) {
-            (GeneralName::URI(uri), GeneralName::URI(base)) => {
-                let (host, base) = (host_of(uri)?.to_ascii_lowercase(), base.to_ascii_lowercase());
-                answers.push(if base.starts_with('.') { host.ends_with(&base) } else { host == base });
+/// `None` if a name is outside, or if that cannot be told. x509-parser's own view of `constraints` would skip a list that is damaged.
+fn check(mut constraints: &[u8], certificate: &Certificate) -> Option<()> {
+    let (_, x509) = X509Certificate::from_der(&certificate.der).ok()?;
+    let subject = x509.subject().iter().next().map(|_| GeneralName::DirectoryName(x509.subject().clone()));
+    let others = x509.subject_alternative_name().ok()?;
+    for list in Item::all_in(Item::take(&mut constraints)?.contents)? {
+        let mut bases = Vec::new();
+        for subtree in Item::all_in(list.contents)? {
+            bases.push(match GeneralName::from_der(subtree.contents).ok()? {
+                (_, GeneralName::Invalid(..)) => return None,
+                (_, base) => base,
+            });
+        }
+        for name in subject.iter().chain(others.iter().flat_map(|it| &it.value.general_names)) {
+            let of_its_kind = bases.iter().filter(|base| discriminant(*base) == discriminant(name));
+            let answers =
+                of_its_kind.map(|base| is_within(name, base, list.tag())).collect::<Option<Vec<_>>>()?;
+            match list.tag() {
+                PERMITTED if answers.is_empty() || answers.contains(&true) => {}
+                EXCLUDED if !answers.contains(&true) => {}
+                _ => return None,
             }
-            (GeneralName::DirectoryName(name), GeneralName::DirectoryName(base)) => {
-                answers.push(Name::of(name).starts_with(&Name::of(base)));
-            }
-            (_, GeneralName::Invalid(..)) => return None,
-            _ => {}
         }
     }
-    Some(answers)
+    Some(())
+}
+
+/// Whether `name` lies under a `base` of its own kind, which is in that `list`. `None` if that cannot be told.
+fn is_within(name: &GeneralName<'_>, base: &GeneralName<'_>, list: u8) -> Option<bool> {
+    use GeneralName::{DNSName, DirectoryName, IPAddress, RFC822Name, URI};
+    Some(match (name, base) {
+        (DNSName(host), DNSName(base)) if !host.ends_with('.') && !base.ends_with('.') => {
+            // A wildcard would pass for an excluded name one label below it.
+            let covers = |domain| base.split_once('.').is_some_and(|(_, rest)| is_host(rest, domain));
+            let covers_base = list == EXCLUDED && host.strip_prefix("*.").is_some_and(covers);
+            base.is_empty() || is_host(host, base) || is_host(host, &format!(".{base}")) || covers_base
+        }
+        (URI(uri), URI(base)) => is_host(host_of(uri)?, base),
+        (RFC822Name(address), RFC822Name(base)) => {
+            address.eq_ignore_ascii_case(base) || is_host(address.rsplit_once('@')?.1, base)
+        }
+        (IPAddress(address), IPAddress(base)) => {
+            let (network, mask) = base.split_at(base.len() / 2);
+            network.len() == address.len()
+                && (0..address.len()).all(|at| (address[at] ^ network[at]) & mask[at] == 0)
+        }
+        (DirectoryName(name), DirectoryName(base)) => Name::of(name).starts_with(&Name::of(base)),
+        _ => return None,
+    })
+}
+
+/// A `base` with a leading dot stands for every host below it, and any other for one host.
+fn is_host(host: &str, base: &str) -> bool {
+    let (host, base) = (host.to_ascii_lowercase(), base.to_ascii_lowercase());
+    if base.starts_with('.') { host.ends_with(&base) } else { host == base }
 }
 
 fn host_of(uri: &str) -> Option<&str> {

@@ -28,13 +28,3 @@ impl<'a> Item<'a> {
         self.whole[0]
     }
 }
-
-/// A value with these `contents`, which are under 64 KiB.
-pub fn wrap(tag: u8, contents: &[u8]) -> Vec<u8> {
-    let header = match (contents.len() as u16).to_be_bytes() {
-        [0, short @ ..0x80] => vec![tag, short],
-        [0, low] => vec![tag, 0x81, low],
-        [high, low] => vec![tag, 0x82, high, low],
-    };
-    [&header, contents].concat()
-}

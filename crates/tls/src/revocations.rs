@@ -60,8 +60,9 @@ impl Crls {
             _ => return false,
         };
         // If the certificate's own signature cannot be checked, the path may have taken a namesake for its issuer.
-        let may_be_its_issuer =
-            |ca: &Certificate| certificate.is_issued_by(ca) >= certificate.is_issued_by(&above[0]).max(Signed::Perhaps);
+        let may_be_its_issuer = |ca: &Certificate| {
+            certificate.is_issued_by(ca) >= certificate.is_issued_by(&above[0]).max(Signed::Perhaps)
+        };
         let signers = self.signers.iter().chain(others.clone());
         self.is_revoked_by(certificate, &above[0])
             || others.clone().any(|ca| self.is_revoked_by(certificate, ca) && may_be_its_issuer(ca))

@@ -128,6 +128,19 @@ fn a_namesake_does_not_stand_in_for_a_root_that_has_expired() {
 }
 
 #[test]
+fn a_peers_chain_may_have_a_long_pss_salt() {
+    let unused = Authority::new("unused");
+    let folder = unused.folder_for("unused");
+    let pss = "-sigopt rsa_padding_mode:pss -sigopt rsa_pss_saltlen:max";
+    openssl(&folder, &format!("ca root root rsa:2048; below root '' '{pss}'; issue below; cp root/ca.crt ."));
+    let chain =
+        ["below/peer.crt", "below/ca.crt"].map(|it| std::fs::read_to_string(folder.path(it)).unwrap());
+    expect_failure("bug-some-chains-that-openssl-accepts-are-refused", "weak or unknown", || {
+        verdict(&open(&folder), &Issued { certificate: chain.concat(), ..unused.issue(&[]) }).unwrap();
+    });
+}
+
+#[test]
 fn a_crl_counts_if_a_trusted_ca_has_certified_its_signer_for_crls() {
     let root = Authority::new("root");
     let issuing = root.intermediate("issuing");

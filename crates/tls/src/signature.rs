@@ -68,7 +68,8 @@ fn check(mut der: &[u8], public_key: &[u8]) -> Option<Signed> {
     let known = PROVIDER.signature_verification_algorithms.all.iter().find(|it| {
         *it.signature_alg_id() == *algorithm.contents && *it.public_key_alg_id() == *key_algorithm.contents
     });
-    let has_odd_size = matches!(key.parsed(), Ok(PublicKey::RSA(rsa)) if !(2048..=8192).contains(&rsa.key_size()));
+    let has_odd_size =
+        matches!(key.parsed(), Ok(PublicKey::RSA(rsa)) if !(2048..=8192).contains(&rsa.key_size()));
     if let Some(&known) = known.filter(|_| !has_odd_size) {
         let key = SubjectPublicKeyInfoDer::from(public_key);
         let key = RawPublicKeyEntity::try_from(&key).ok()?;
@@ -77,7 +78,9 @@ fn check(mut der: &[u8], public_key: &[u8]) -> Option<Signed> {
     let (_, algorithm) = AlgorithmIdentifier::from_der(algorithm.whole).ok()?;
     let is_plausible = match algorithm.algorithm == OID_PKCS1_SHA1WITHRSA {
         true => x509_parser::verify::verify_signature(&key, &algorithm, &signature, data.whole).is_ok(),
-        false => family_of(&algorithm.algorithm).is_none_or(|it| family_of(&key.algorithm.algorithm) == Some(it)),
+        false => {
+            family_of(&algorithm.algorithm).is_none_or(|it| family_of(&key.algorithm.algorithm) == Some(it))
+        }
     };
     is_plausible.then_some(Signed::Perhaps)
 }
@@ -85,5 +88,7 @@ fn check(mut der: &[u8], public_key: &[u8]) -> Option<Signed> {
 /// Whether a key or a signature is of RSA, ECDSA, Ed25519 or Ed448. `None` if its identifier does not tell, as with SHA-3.
 fn family_of(algorithm: &Oid<'_>) -> Option<usize> {
     let id = algorithm.to_id_string();
-    ["1.2.840.113549.1.1.", "1.2.840.10045.", "1.3.101.112", "1.3.101.113"].iter().position(|arc| id.starts_with(arc))
+    ["1.2.840.113549.1.1.", "1.2.840.10045.", "1.3.101.112", "1.3.101.113"]
+        .iter()
+        .position(|arc| id.starts_with(arc))
 }

@@ -111,7 +111,7 @@ impl Trust {
     pub fn new(authorities: Vec<Authority>, crls: Arc<Crls>) -> Self {
         static EDITIONS: AtomicU64 = AtomicU64::new(0);
         let admitting = authorities.iter().filter(|it| it.admits).map(|it| &it.certificate);
-        let anchors = admitting.filter_map(|it| Some((it.clone(), constraints::anchor_of(it)?.0))).unzip();
+        let anchors = admitting.filter_map(|it| Some((it.clone(), anchor_of(it)?))).unzip();
         Self { edition: EDITIONS.fetch_add(1, Relaxed), authorities, anchors, crls }
     }
 
@@ -205,10 +205,9 @@ struct Search<'a> {
 impl Search<'_> {
     fn path(&self) -> Result<Path, Distrust> {
         let (cas, anchors) = &self.trust.anchors;
-        // webpki must also stop at a CA whose constraints it cannot read. The path goes on from there as from any anchor.
-        let constrained = self.chain[1..].iter().filter_map(|it| {
-            constraints::anchor_of(it).filter(|&(_, hides_some)| hides_some).map(|(anchor, _)| (it, anchor))
-        });
+        // webpki must also stop at a CA with name constraints. The path goes on from there as from any anchor.
+        let constrained = self.chain[1..].iter().filter(|it| it.name_constraints.is_some());
+        let constrained = constrained.filter_map(|it| Some((it, anchor_of(it)?)));
         let listed =
             cas.iter().zip(anchors).filter(|(ca, _)| self.chain.iter().any(|it| it.issuer == ca.subject));
         let (cas, anchors): (Vec<_>, Vec<_>) =
@@ -223,27 +222,22 @@ impl Search<'_> {
                 anchors.iter().position(|it| std::ptr::eq(it, found.anchor())).map(|place| cas[place]);
             let path =
                 [Some(&self.chain[0])].into_iter().chain(between).chain([anchor]).map(Option::<&_>::cloned);
-            let judged = self
-                .complete(path.collect::<Option<_>>().ok_or(webpki::Error::UnknownIssuer)?, found.anchor());
+            let judged = self.complete(path.collect::<Option<_>>().ok_or(webpki::Error::UnknownIssuer)?);
             let verdict = judged.as_ref().map(drop).map_err(|_| webpki::Error::UnknownIssuer);
             if !matches!(judged, Err(Distrust::UnknownIssuer)) {
                 outcome.set(Some(judged));
             }
             verdict
         };
-        match (self.ask_webpki(self.chain, &anchors, Some(&judge)), outcome.into_inner()) {
+        match (self.ask_webpki(&anchors, &judge), outcome.into_inner()) {
             (Ok(()), Some(Ok(path))) => Ok(path),
             (_, Some(Err(distrust))) => Err(distrust),
             (built, _) => Err(built.err().unwrap_or(Distrust::UnknownIssuer)),
         }
     }
 
-    fn ask_webpki(
-        &self,
-        chain: &[Arc<Certificate>],
-        anchors: &[TrustAnchor<'_>],
-        judge: Option<&Judge<'_>>,
-    ) -> Result<(), Distrust> {
+    fn ask_webpki(&self, anchors: &[TrustAnchor<'_>], judge: &Judge<'_>) -> Result<(), Distrust> {
+        let chain = self.chain;
         let usage = if self.end == End::Caller { KeyUsage::client_auth() } else { KeyUsage::server_auth() };
         let starts = chain.iter().map(|it| it.starts_at).filter(|&at| at <= self.now + MAX_SKEW);
         let time = starts.fold(self.now, Ord::max).duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -251,16 +245,16 @@ impl Search<'_> {
         let algorithms = PROVIDER.signature_verification_algorithms.all;
         let built = EndEntityCert::try_from(&chain[0].der).and_then(|own| {
             let time = UnixTime::since_unix_epoch(time);
-            own.verify_for_usage(algorithms, anchors, &others, time, usage, None, judge).map(drop)
+            own.verify_for_usage(algorithms, anchors, &others, time, usage, None, Some(judge)).map(drop)
         });
         built.map_err(|error| distrust_of(error, self.end))
     }
 
-    /// A good whole path that begins with the one which webpki has `built` to `anchor`.
-    fn complete(&self, built: Path, anchor: &TrustAnchor<'_>) -> Result<Path, Distrust> {
+    /// A good whole path that begins with the one which webpki has `built`.
+    fn complete(&self, built: Path) -> Result<Path, Distrust> {
         let mut distrust = Distrust::UnknownIssuer;
-        for path in self.ways_up(built.clone())?.into_iter().filter(|path| self.trust.admits(path)) {
-            match self.check(&path).and_then(|()| self.check_constraints(&path, built.len() - 1, anchor)) {
+        for path in self.ways_up(built)?.into_iter().filter(|path| self.trust.admits(path)) {
+            match self.check(&path).and_then(|()| self.check_extensions(&path)) {
                 Ok(()) => return Ok(path),
                 Err(reason) => distrust = reason,
             }
@@ -325,16 +319,10 @@ impl Search<'_> {
         }
     }
 
-    /// Checks the name constraints that webpki has not seen. Its `anchor` has this `place` on the path.
-    fn check_constraints(&self, path: &Path, place: usize, anchor: &TrustAnchor<'_>) -> Result<(), Distrust> {
-        for (height, ca) in path.iter().enumerate().skip(place) {
-            let (seen, hides_some) = constraints::anchor_of(ca).ok_or(Distrust::OutsideConstraints)?;
-            if hides_some && !constraints::allow(ca, &path[..height]) {
+    fn check_extensions(&self, path: &Path) -> Result<(), Distrust> {
+        for (height, ca) in path.iter().enumerate().skip(1) {
+            if !constraints::allow(ca, &path[..height]) {
                 return Err(Distrust::OutsideConstraints);
-            }
-            if height > place && seen.name_constraints.is_some() {
-                let constrained = TrustAnchor { name_constraints: seen.name_constraints, ..anchor.clone() };
-                self.ask_webpki(&path[..place], &[constrained], None)?;
             }
             if !self.trust.admits(&path[..=height]) {
                 // Only the peer vouches for this CA so far, so it may have no critical extension that webpki does not know.
@@ -343,6 +331,12 @@ impl Search<'_> {
         }
         Ok(())
     }
+}
+
+/// `ca` without its name constraints. `None` if it is damaged.
+fn anchor_of(ca: &Certificate) -> Option<TrustAnchor<'static>> {
+    let anchor = webpki::anchor_from_trusted_cert(&ca.der).ok()?.to_owned();
+    Some(TrustAnchor { name_constraints: None, ..anchor })
 }
 
 type Judge<'a> = dyn Fn(&VerifiedPath<'_>) -> Result<(), webpki::Error> + 'a;

@@ -1,5 +1,6 @@
 use lanebreak_test_support::certificates::rcgen::{
-    BasicConstraints, ExtendedKeyUsagePurpose, IsCa, KeyUsagePurpose,
+    BasicConstraints, CidrSubnet, CustomExtension, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
+    KeyUsagePurpose, NameConstraints, SanType,
 };
 use lanebreak_test_support::certificates::{Authority, Issued, uri_constraint};
 
@@ -196,6 +197,69 @@ fn a_ca_that_is_limited_to_a_trust_domain_issues_within_it_and_nowhere_else() {
         // webpki is given such a CA as an anchor, which must not make it trusted.
         assert!(verdict(&trust, &foreign.issue(&[WORKER])).is_err());
     }
+}
+
+#[test]
+fn each_kind_of_name_is_held_to_the_constraints_of_a_ca_wherever_that_stands() {
+    let host = |name: &str| SanType::DnsName(name.try_into().unwrap());
+    let mail = |name: &str| SanType::Rfc822Name(name.try_into().unwrap());
+    let (hosts, mails) =
+        (|it: &str| GeneralSubtree::DnsName(it.into()), |it: &str| GeneralSubtree::Rfc822Name(it.into()));
+    let network = GeneralSubtree::IpAddress(CidrSubnet::from_v4_prefix([10, 0, 0, 0], 9));
+    // Whether the name is accepted if the subtree is permitted, and if it is excluded.
+    let (within, outside) = ([true, false], [false, true]);
+    let cases = [
+        (hosts("lanebreak-cache"), host("*.lanebreak-cache"), within),
+        (hosts("example.org"), host("*.lanebreak-cache"), outside),
+        (hosts("example.org"), host("A.Example.org"), within),
+        (hosts("example.org"), host("badexample.org"), outside),
+        (hosts(".example.org"), host("example.org"), outside),
+        (hosts("secret.example.org"), host("*.example.org"), [false; 2]),
+        (hosts("example.org"), host("a.example.org."), [false; 2]),
+        (mails("example.org"), mail("ops@example.org"), within),
+        (mails("example.org"), mail("ops@a.example.org"), outside),
+        (mails("ops@example.org"), mail("ops@example.org"), within),
+        (network.clone(), SanType::IpAddress([10, 127, 0, 1].into()), within),
+        (network.clone(), SanType::IpAddress([10, 128, 0, 1].into()), outside),
+        (network, SanType::IpAddress([10; 16].into()), outside),
+    ];
+    let root = Authority::new("root");
+    for (subtree, name, verdicts) in cases {
+        let lists = [(vec![subtree.clone()], Vec::new()), (Vec::new(), vec![subtree])];
+        for ((permitted_subtrees, excluded_subtrees), is_accepted) in lists.into_iter().zip(verdicts) {
+            let constraints = NameConstraints { permitted_subtrees, excluded_subtrees };
+            let limited =
+                root.intermediate_with("limited", |it| it.name_constraints = Some(constraints.clone()));
+            let issuing = limited.intermediate("issuing");
+            let peer = issuing.issue_with(&[WORKER], |it| it.subject_alt_names.push(name.clone()));
+            for listed in [root.certificate(), limited.certificate(), issuing.certificate() + &root.root] {
+                let verdict = verdict(&trust(&[&listed], &[]), &peer);
+                assert_eq!(verdict.is_ok(), is_accepted, "{name:?} by {constraints:?}: {verdict:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_root_may_say_by_netscapes_extension_that_it_is_a_ca() {
+    let ssl_ca = CustomExtension::from_oid_content(&[2, 16, 840, 1, 113_730, 1, 1], vec![3, 2, 2, 4]);
+    let root =
+        Authority::root_with("root", |it| (it.is_ca, it.custom_extensions) = (IsCa::NoCa, vec![ssl_ca]));
+    assert_eq!(verdict(&trust(&[&root.root], &[]), &root.issue(&[WORKER])), Ok(()));
+}
+
+#[test]
+fn a_cas_new_key_does_not_count_toward_its_path_length() {
+    let root = Authority::new("root");
+    let with_length = |most| {
+        let old =
+            root.intermediate_with("issuing", |it| it.is_ca = IsCa::Ca(BasicConstraints::Constrained(most)));
+        verdict(&trust(&[&root.root], &[]), &old.intermediate("issuing").issue(&[WORKER]))
+    };
+    assert_eq!(with_length(1), Ok(()));
+    expect_failure("bug-some-chains-that-openssl-accepts-are-refused", "it is refused", || {
+        assert_eq!(with_length(0), Ok(()), "it is refused");
+    });
 }
 
 #[test]

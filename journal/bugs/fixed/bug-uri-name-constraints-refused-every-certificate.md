@@ -12,7 +12,7 @@ webpki refuses every URI and directory name that lies under a constraint of its 
 
 ## Fix
 
-webpki gets such a CA as an anchor without those two kinds of constraint, which `constraints.rs` checks. The path must still lead on to a listed CA. [The decision](../../decisions/a-chain-is-judged-to-its-top.md) has the other ways.
+webpki gets such a CA as an anchor without its constraints, which `constraints.rs` checks. The path must still lead on to a listed CA. [The decision](../../decisions/a-chain-is-judged-to-its-top.md) has the other ways.
 
 ## Test
 
