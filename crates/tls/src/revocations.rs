@@ -64,12 +64,12 @@ impl Crls {
             certificate.is_issued_by(ca) >= certificate.is_issued_by(&above[0]).max(Signed::Perhaps)
         };
         let signers = self.signers.iter().chain(others.clone());
-        self.is_revoked_by(certificate, &above[0])
-            || others.clone().any(|ca| self.is_revoked_by(certificate, ca) && may_be_its_issuer(ca))
-            || self.lists.iter().filter(|crl| crl.lists(certificate)).any(|crl| {
-                let mut named = signers.clone().filter(|signer| signer.subject == crl.issuer);
-                named.any(|signer| self.may_revoke(signer, certificate, above) && crl.is_signed_by(signer))
-            })
+        self.lists.iter().filter(|crl| crl.lists(certificate)).any(|crl| {
+            let mut named = signers.clone().filter(|signer| signer.subject == crl.issuer);
+            crl.is_signed_by(&above[0])
+                || others.clone().any(|ca| crl.is_signed_by(ca) && may_be_its_issuer(ca))
+                || named.any(|signer| self.may_revoke(signer, certificate, above) && crl.is_signed_by(signer))
+        })
     }
 
     fn is_revoked_by(&self, certificate: &Certificate, issuer: &Certificate) -> bool {
