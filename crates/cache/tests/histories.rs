@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use lanebreak::{Builder, Endpoint, Handler, Key, Keys, Outcome, Service};
 use lanebreak_cache::{Client, Error, IMMUTABLE_PREFIX, Options, Server};
-use lanebreak_test_support::expect_failure;
+use lanebreak_test_support::{Stopwatch, expect_failure};
 
 const KEYS: usize = 100;
 const OPTIONS: Options = Options { timeout: Duration::from_secs(1), streams: Some(1) };
@@ -40,6 +40,13 @@ fn eventually(what: &str, mut has_happened: impl FnMut() -> bool) {
 /// A client's word lasts for 1.5 s from its last look, which may be under way as it closes.
 fn let_the_leases_run_out() {
     std::thread::sleep(Duration::from_millis(2_000));
+}
+
+fn with_own_files(test: impl FnOnce()) {
+    lanebreak_test_support::in_own_network(|| {
+        assert!(Command::new("mount").args(["-t", "tmpfs", "tmpfs", "/dev/shm"]).status().unwrap().success());
+        test();
+    });
 }
 
 struct Node {
@@ -71,6 +78,12 @@ impl Node {
 
     fn restart(&mut self) {
         (self.endpoint, self.server) = (None, Server::new(1 << 20));
+        self.resume();
+    }
+
+    fn restart_with_its_file(&mut self) {
+        self.silence();
+        self.server = Server::succeeding(&self.address.to_string(), 1 << 20);
         self.resume();
     }
 
@@ -346,7 +359,7 @@ fn members_that_are_all_replaced_and_put_back_while_no_client_is_open_have_no_ol
 #[test]
 fn a_client_that_never_hears_that_all_members_were_replaced_leaves_no_old_value() {
     let [a, b] = &nodes();
-    let unaware = User::new("engine", &[a]);
+    let unaware = User::with_fixed_list(&[a]);
     unaware.store("old");
     User::new("engine", &[b]).store("new");
     expect_failure("bug-cache-clients-that-share-no-server-keep-old-values", "old values came back", || {
@@ -668,14 +681,9 @@ fn a_list_of_addresses_that_loses_a_dead_server_between_two_clients_keeps_the_ot
 
 #[test]
 fn a_restart_while_no_client_runs_costs_no_other_servers_values() {
-    lanebreak_test_support::in_own_network(|| {
-        assert!(Command::new("mount").args(["-t", "tmpfs", "tmpfs", "/dev/shm"]).status().unwrap().success());
+    with_own_files(|| {
         let [a, b] = &mut nodes();
-        let restart_with_its_file = |node: &mut Node| {
-            (node.endpoint, node.server) = (None, Server::succeeding(&node.address.to_string(), 1 << 20));
-            node.resume();
-        };
-        restart_with_its_file(b);
+        b.restart_with_its_file();
         let writer = User::with_fixed_list(&[a, b]);
         writer.store("value");
         writer.store_immutable();
@@ -685,7 +693,7 @@ fn a_restart_while_no_client_runs_costs_no_other_servers_values() {
         let (ordinary, immutable) = (on_a(&mut keys()), on_a(&mut immutable_keys()));
         drop(writer);
         let_the_leases_run_out();
-        restart_with_its_file(b);
+        b.restart_with_its_file();
         assert_eq!(User::with_fixed_list(&[a, b]).count("value"), ordinary);
 
         let_the_leases_run_out();
@@ -699,12 +707,10 @@ fn a_restart_while_no_client_runs_costs_no_other_servers_values() {
 
 #[test]
 fn a_server_that_is_restarted_for_another_cache_does_not_join_the_two() {
-    lanebreak_test_support::in_own_network(|| {
-        assert!(Command::new("mount").args(["-t", "tmpfs", "tmpfs", "/dev/shm"]).status().unwrap().success());
+    with_own_files(|| {
         let [a, given, c] = &mut nodes();
         for list in [[&*a], [c]] {
-            (given.endpoint, given.server) = (None, Server::succeeding(&given.address.to_string(), 1 << 20));
-            given.resume();
+            given.restart_with_its_file();
             let admin = User::with_fixed_list_as("admin", &[list[0], given]);
             eventually("it was cleared", || block_on(admin.0.clear()).is_ok());
             admin.store("value");
@@ -719,4 +725,82 @@ fn a_client_of_an_earlier_version_is_refused() {
     // The query with which version 0.2.0 greets a server.
     let error = client.call(a.address, "cache.confer", vec![0; 5]).wait().unwrap_err();
     assert!(error.to_string().contains("another version"), "{error}");
+}
+
+#[test]
+fn a_clear_reaches_an_absent_servers_immutable_values_through_the_successor_of_the_one_that_saw_it() {
+    with_own_files(|| {
+        let [a, b] = &mut nodes();
+        b.restart_with_its_file();
+        User::with_fixed_list(&[a, b]).store_immutable();
+        a.silence();
+        let admin = User::with_fixed_list_as("admin", &[b]);
+        eventually("it was cleared", || block_on(admin.0.clear()).is_ok());
+        drop(admin);
+        b.restart_with_its_file();
+        a.resume();
+        assert_eq!(User::with_fixed_list(&[a, b]).count_immutable(), 0);
+    });
+}
+
+#[test]
+fn a_delete_costs_a_server_that_the_cache_had_forgotten_no_other_immutable_value() {
+    let [a, b] = &mut nodes();
+    User::with_fixed_list(&[a, b]).store_immutable();
+    let held = a.keys();
+    b.restart();
+    let other_key = format!("{IMMUTABLE_PREFIX}other");
+    assert_eq!(block_on(User::with_fixed_list_as("admin", &[b]).0.delete([other_key])), [Ok(false)]);
+    let user = User::with_fixed_list(&[a, b]);
+    let bug = "bug-a-delete-can-cost-an-absent-cache-server-its-other-immutable-values";
+    expect_failure(bug, "values were lost", || assert_eq!(user.count_immutable(), held, "values were lost"));
+    user.store_immutable();
+    assert_eq!(user.count_immutable(), KEYS);
+}
+
+#[test]
+fn a_lookup_through_a_service_costs_a_list_of_addresses_nothing_when_a_server_later_restarts() {
+    let [a, b] = &mut nodes();
+    let open = User::with_fixed_list(&[a, b]);
+    open.store("value");
+    drop(watcher(&[a, b]));
+    let stopwatch = Stopwatch::start();
+    let_the_leases_run_out();
+    b.restart();
+    eventually("the successor answered", || block_on(open.0.exists(keys())).iter().all(Result::is_ok));
+    stopwatch.unless_stalled(Duration::from_millis(500), || assert_eq!(open.count("value"), a.keys()));
+}
+
+#[test]
+fn a_list_that_loses_most_of_many_servers_keeps_the_values_that_stay() {
+    let nodes = nodes::<68>();
+    let all = &nodes.each_ref();
+    let before = User::with_fixed_list(all);
+    before.store("value");
+    let stays = |key: &String| all[..4].iter().any(|it| before.0.server_of(key) == it.address.to_string());
+    let stayed = Vec::from_iter(keys().filter(stays));
+    drop(before);
+    let after = User::with_fixed_list(&all[..4]);
+    eventually("it stored", || block_on(after.0.set([("another", "value")])) == [Ok(())]);
+    eventually("they were found", || block_on(after.0.exists(&stayed)).iter().all(|it| *it == Ok(true)));
+}
+
+#[test]
+fn clients_delete_immutable_values_side_by_side_while_a_former_member_is_silent() {
+    let [a, b, c, gone] = &mut nodes();
+    User::with_fixed_list(&[a, b, c, gone]).store_immutable();
+    gone.silence();
+    let admins = [(); 4].map(|()| User::with_fixed_list_as("admin", &[a, b, c]));
+    admins[0].store("value");
+    std::thread::scope(|scope| {
+        for (nth, admin) in admins.iter().enumerate() {
+            let delete = move |key: String| {
+                eventually("it was deleted", || block_on(admin.0.delete([&key]))[0].is_ok())
+            };
+            scope.spawn(move || immutable_keys().take(KEYS / 2).skip(nth).step_by(4).for_each(delete));
+        }
+    });
+    gone.resume();
+    let found = block_on(User::with_fixed_list(&[a, b, c, gone]).0.exists(immutable_keys()));
+    assert_eq!(found, Vec::from_iter((0..KEYS).map(|nth| Ok(nth >= KEYS / 2))));
 }

@@ -100,7 +100,7 @@ async fn record(keeper: &Arc<Keeper>, missed: Vec<Fact>) -> Result<(), Error> {
         return Ok(());
     }
     let demand = Demand { errand: Errand { wants_claim: true, missed }, ..Demand::default() };
-    if keeper.round(demand).await?.is_unanimous() { Ok(()) } else { Err(Error::Moving) }
+    if keeper.round(demand).await?.is_recorded { Ok(()) } else { Err(Error::Moving) }
 }
 
 async fn admit(

@@ -47,7 +47,7 @@ impl Default for Options {
 ///
 /// Its futures run on any executor. Dropping one cancels its calls.
 ///
-/// From its first use, a thread of its own tells the servers of each change of members, even while it is idle.
+/// From its first use, a thread of its own tells the servers who the members are, even while it is idle.
 pub struct Client {
     servers: Arc<Servers>,
     keeper: Arc<Keeper>,

@@ -55,6 +55,10 @@ pub struct Agreement {
     pub(super) handovers: BTreeMap<Seat, Duration>,
     /// From when a round would claim the client's view, if asked to. `None` if every server has it.
     pub(super) claimable_at: Option<Duration>,
+    /// Every view of this cache has the removals that the round was to record.
+    pub is_recorded: bool,
+    /// Every view of this cache knows the seats that the client does.
+    pub(super) has_same_seats: bool,
     /// The servers have not had the client's list before.
     pub(super) is_unclaimed: bool,
 }
@@ -91,11 +95,6 @@ impl Agreement {
         (is_disputed || self.is_unclaimed) && self.claimable_at.is_some_and(|at| at <= now)
     }
 
-    /// Whether every server that answered has all the facts that the client knows.
-    pub fn is_unanimous(&self) -> bool {
-        self.others.is_empty() && self.standings.values().any(|it| it.is_current)
-    }
-
     /// The permit for an operation that began at `began` to use `key` at `member`. No key stands for all of that member's.
     pub fn admit(
         &self,
@@ -123,7 +122,7 @@ impl Agreement {
             return Err(Obstacle::Disputed);
         }
         // The owner's view must know every seat that the client will tell.
-        if usage == Use::Remove && key.is_none_or(is_immutable) && !standing.is_current {
+        if usage == Use::Remove && key.is_none_or(is_immutable) && !self.has_same_seats {
             return Err(Obstacle::Disputed);
         }
         if usage == Use::Store && key.is_some_and(is_immutable) {
@@ -172,7 +171,7 @@ impl Agreement {
     fn is_known_empty(&self, seat: Seat) -> bool {
         let dropped_at = self.ours.facts.get(&Fact::Dropped(seat));
         let cleared_at = self.ours.date(&Fact::Cleared(seat));
-        self.is_unanimous() && dropped_at.is_some_and(|&at| cleared_at.since(at) > LEASE)
+        self.others.is_empty() && dropped_at.is_some_and(|&at| cleared_at.since(at) > LEASE)
     }
 
     fn views(&self) -> impl Iterator<Item = &View> {

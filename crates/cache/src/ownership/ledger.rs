@@ -18,6 +18,7 @@ use crate::wire::is_immutable;
 
 /// More than any merge leaves.
 const MAX_FACTS: usize = 16 * MAX_SERVERS;
+const MAX_VIEW_BYTES: usize = 4 << 20;
 
 /// A server's place in its cache. With its [`Dates`], this is all that a successor at its address needs in order to be a witness.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -169,7 +170,7 @@ impl Ledger {
             return None;
         }
         let view = Arc::new(earlier.with(claim.lineage, &claim.changes));
-        if view.facts.len() > MAX_FACTS || claim.seats.len() > MAX_SERVERS {
+        if view.facts.len() > MAX_FACTS || view.bytes > MAX_VIEW_BYTES || claim.seats.len() > MAX_SERVERS {
             return None;
         }
         if earlier.is_empty() {

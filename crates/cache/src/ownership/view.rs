@@ -86,6 +86,9 @@ pub struct View {
     pub facts: Facts,
     #[serde(skip)]
     pub digest: Digest,
+    /// What it takes in a message.
+    #[serde(skip)]
+    pub bytes: usize,
     /// In order.
     #[serde(skip)]
     pub listed: Vec<Seat>,
@@ -109,7 +112,8 @@ impl From<(Lineage, Facts)> for View {
         }
         view.rivals.sort_unstable_by(|a, b| b.cmp(a));
         if !view.facts.is_empty() {
-            view.digest = Digest(xxh3_64(&wire::encode(&view)));
+            let encoded = wire::encode(&view);
+            (view.digest, view.bytes) = (Digest(xxh3_64(&encoded)), encoded.len());
         }
         view
     }
@@ -178,6 +182,12 @@ impl View {
             other.seat_of(member).is_none() && other.date(&Fact::Rival(member)) < left_at
         };
         self.rivals.iter().find(is_news).map_or(Stamp::ZERO, |&(left_at, _)| left_at)
+    }
+
+    /// Whether it has the fact of a removal, or a clear that does as well.
+    pub fn tells_of(&self, fact: &Fact, date: Stamp) -> bool {
+        self.date(fact) >= date
+            || matches!(*fact, Fact::Deleted(seat, _) if self.date(&Fact::Cleared(seat)) >= date)
     }
 
     pub fn deletes_missed_by(&self, seat: Seat) -> impl Iterator<Item = (&[u8], Stamp)> {

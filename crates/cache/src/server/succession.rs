@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Buf;
+use rustix::process::{Resource, geteuid, getrlimit};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ownership::{Dates, Stamp, Tenure};
@@ -28,7 +29,7 @@ impl Succession {
     /// `None` if there can be no file, or no successor at the same address.
     pub fn at(address: &str) -> Option<Self> {
         let path = || {
-            let user = fs::metadata("/proc/self")?.uid();
+            let user = geteuid().as_raw();
             let network = fs::metadata("/proc/thread-self/ns/net")?.ino();
             let folder = PathBuf::from(format!("/dev/shm/lanebreak-{user}-caches"));
             prepare(&folder, user)?;
@@ -64,8 +65,14 @@ impl Succession {
                 }
             }
             _ => {
-                let (mut file, body) = (File::create(&self.path)?, wire::encode(tenure));
-                file.write_all(&[&head()[..], &xxh3_64(&body).to_be_bytes(), &body].concat())?;
+                let body = wire::encode(tenure);
+                let bytes = [&head()[..], &xxh3_64(&body).to_be_bytes(), &body].concat();
+                // A write beyond the process's limit would raise `SIGXFSZ`.
+                if getrlimit(Resource::Fsize).current.is_some_and(|limit| bytes.len() as u64 > limit) {
+                    return Err(ErrorKind::FileTooLarge.into());
+                }
+                let mut file = File::create(&self.path)?;
+                file.write_all(&bytes)?;
                 self.written = Some((file, tenure.clone(), dates));
             }
         }

@@ -96,6 +96,21 @@ fn clients_that_take_turns_speak_for_a_server_that_none_of_them_could_reach() {
     assert_eq!(world.read_all(0), Ok(KEY_COUNT));
 }
 
+#[test]
+fn a_server_that_joins_while_another_is_silent_keeps_its_values_when_that_returns() {
+    for origin in ORIGINS {
+        let mut world = World::new(origin, CLIENTS, [Some(0), Some(1), None]);
+        assert_eq!(world.write_all(0), KEY_COUNT);
+        world.clients[0].cut[1] = true;
+        world.clients[0].follow([Some(0), Some(1), Some(2)]);
+        assert_eq!(world.write_all(0), KEY_COUNT * 2 / 3);
+        world.wait(2 * LEASE, &[0]);
+        world.clients[0].cut[1] = false;
+        world.wait(LEASE, &[0]);
+        assert_eq!(world.read_all(0), Ok(KEY_COUNT));
+    }
+}
+
 /// Each client has any list that it likes, and any fault may come.
 ///
 /// If it `deletes`, server 1 is always a member that all can reach, and that has been running from the start.

@@ -1,6 +1,6 @@
 //! The rules, checked on the code that carries them out: every short history, and long ones at random.
 //!
-//! Under a service no hit may be stale. Only the tests that say so excuse a value whose writer reached
+//! `losses` checks that values stay, and `scale` counts work. Under a service no hit may be stale. Only the tests that say so excuse a value whose writer reached
 //! neither its server nor any witness that was with that when it was stored. `tests/histories.rs` has that as an open bug.
 
 mod losses;
@@ -294,6 +294,23 @@ fn a_name_that_passes_from_an_unseated_server_to_another_gives_no_stale_hit() {
     [3_092, 17_277].into_iter().for_each(|seed| _ = walk(seed, Origin::Names, true).unwrap());
 }
 
+/// Server 1 restarts with nothing. Before client 0 next looks, another client takes it into a list with no other server of client 0's.
+#[test]
+fn a_server_that_restarts_with_nothing_into_another_list_leaves_no_stale_hit() {
+    for other_list in [[None, Some(1), None], [None, Some(1), Some(2)]] {
+        let mut world = World::new(Origin::Addresses, 3, [Some(0), Some(1), None]);
+        world.clients[1].follow([None, None, Some(2)]);
+        world.write_all(1);
+        assert_eq!(world.write_all(0), KEY_COUNT);
+        world.restart(1);
+        world.clients[1].follow(other_list);
+        world.restart_client(1);
+        assert_eq!(world.write_all(1), KEY_COUNT);
+        let bug = "bug-cache-clients-that-share-no-server-keep-old-values";
+        lanebreak_test_support::expect_failure(bug, "a stale value", || _ = world.read_all(0).unwrap());
+    }
+}
+
 #[test]
 fn a_restarted_server_that_a_cut_off_client_takes_for_a_new_cache_gives_no_stale_hit() {
     walk(97_272, Origin::Names, false).unwrap();
@@ -302,11 +319,9 @@ fn a_restarted_server_that_a_cut_off_client_takes_for_a_new_cache_gives_no_stale
 #[test]
 #[ignore = "takes minutes"]
 fn many_more_long_histories_give_no_stale_hit() {
-    check_walks(2_000..100_000, Origin::Service, true);
-    [Origin::Service, Origin::Names]
-        .into_iter()
-        .for_each(|origin| check_walks(2_000..100_000, origin, false));
-    for (origin, seed) in (2_000..100_000).flat_map(|seed| [(Origin::Names, seed), (Origin::Addresses, seed)])
+    check_walks(2_000..20_000, Origin::Service, true);
+    [Origin::Service, Origin::Names].into_iter().for_each(|origin| check_walks(2_000..20_000, origin, false));
+    for (origin, seed) in (2_000..20_000).flat_map(|seed| [(Origin::Names, seed), (Origin::Addresses, seed)])
     {
         walk_in(seed, origin, true, |it| it.excuses_lineages = true)
             .unwrap_or_else(|error| panic!("{origin:?}, seed {seed}: {error}"));

@@ -101,7 +101,7 @@ impl Fleet {
             }
         };
         client.comparisons += COMPARISONS.take();
-        assert!(agreement.is_unanimous());
+        assert!(agreement.others.is_empty() && agreement.standings.len() == self.listed.len());
         [client, servers.into_values().max_by_key(|it| it.comparisons + it.bytes).unwrap()]
     }
 }

@@ -346,7 +346,7 @@ impl World {
     fn record(&mut self, client: usize, missed: Vec<Fact>) -> bool {
         missed.is_empty() || {
             self.round_for(client, Errand { wants_claim: true, missed });
-            self.agreement(client).is_some_and(Agreement::is_unanimous)
+            self.agreement(client).is_some_and(|it| it.is_recorded)
         }
     }
 

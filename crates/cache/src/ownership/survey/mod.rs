@@ -68,10 +68,12 @@ pub struct Survey {
     /// The list that this client last claimed, or found at every server.
     agreed: Vec<Seat>,
     /// The servers that were last found in use under another list.
-    dissenters: Vec<Run>,
+    dissenters: Vec<(SocketAddr, Run)>,
 
     // The round.
     errand: Errand,
+    /// The errand's facts, once they are dated.
+    missed: Vec<(Fact, Stamp)>,
     passes: u32,
     is_claiming: bool,
     attested: BTreeSet<Run>,
@@ -90,7 +92,7 @@ pub struct Survey {
     lacking: BTreeMap<Digest, SocketAddr>,
     census: Census,
     /// Empty unless the census is of the last pass and the present list.
-    testimonies: BTreeMap<Member, Arc<Testimony>>,
+    testimonies: BTreeMap<Member, Testimony>,
 }
 
 impl Survey {
@@ -100,6 +102,7 @@ impl Survey {
 
     pub fn begin_round(&mut self, errand: Errand) {
         (self.errand, self.passes, self.is_claiming) = (errand, 0, false);
+        self.missed.clear();
         self.attested.clear();
         self.given_up.clear();
     }
@@ -135,8 +138,7 @@ impl Survey {
         self.note(replies, now);
         let is_whole = self.lacking.is_empty() && self.take_census(now);
         if is_whole {
-            self.testimonies =
-                self.testify().into_iter().map(|(member, it)| (member, Arc::new(it))).collect();
+            self.testimonies = self.testify();
             self.is_claiming = self.passes < MAX_PASSES / 2 && self.should_claim();
         }
         // Otherwise some of the answers may have been out of date before others were given.
@@ -168,8 +170,8 @@ impl Survey {
     /// Returns whether everybody has been asked who may have values of this cache.
     fn take_census(&mut self, now: Duration) -> bool {
         let date = self.clock.tick(now);
-        let missed = self.errand.missed.drain(..).map(|fact| (fact, date)).collect();
-        self.census = Census::take(&self.listed, &self.answers, &self.remembered, missed);
+        self.missed.extend(self.errand.missed.drain(..).map(|fact| (fact, date)));
+        self.census = Census::take(&self.listed, &self.answers, &self.remembered, self.missed.clone());
         let Census { members, sources, ours, .. } = &self.census;
         if !sources.is_empty() || !self.remembered.is_empty() {
             self.remembered = ours.clone();
@@ -178,22 +180,33 @@ impl Survey {
         self.heard_at.extend(members.keys().map(|&member| (member, now)));
 
         // A dissenter that has gone may have taken changes since it last answered.
-        let runs = BTreeSet::from_iter(self.answers.values().map(|it| it.status.run));
-        if self.dissenters.iter().any(|run| !runs.contains(run)) {
+        let has_gone = |(address, run): &(SocketAddr, Run)| match self.answers.get(address) {
+            Some(answer) => answer.status.run != *run,
+            None => self.given_up.contains(address),
+        };
+        if self.dissenters.iter().any(has_gone) {
             self.vigil.interrupt(now);
         }
-        let dissenting =
-            BTreeSet::from_iter(sources.iter().filter(|it| it.1.view.listed != ours.listed).map(|it| it.0));
-        let dissents =
-            |it: &&Status| dissenting.contains(&it.digest) && it.date.since(it.active_at) < 2 * LEASE;
-        self.dissenters =
-            self.answers.values().map(|it| &it.status).filter(dissents).map(|it| it.run).collect();
+        let dissenting = self.dissenting();
+        let is_in_use =
+            |it: &Status| sources.contains_key(&it.digest) && it.date.since(it.active_at) < 2 * LEASE;
+        let dissenters = self
+            .answers
+            .iter()
+            .filter(|(_, it)| dissenting.contains(&it.view.digest) && is_in_use(&it.status));
+        self.dissenters = dissenters.map(|(&address, it)| (address, it.status.run)).collect();
         if !self.is_unanimous() {
             self.vigil.unanimous_since = now;
         }
 
         self.others = self.census.acquaintances(&self.answers);
         self.others.iter().all(|it| self.answers.contains_key(it) || self.given_up.contains(it))
+    }
+
+    /// The servers' views that have another list than the client's.
+    fn dissenting(&self) -> BTreeSet<Digest> {
+        let views = self.views.values().filter(|it| !it.is_empty() && it.listed != self.census.ours.listed);
+        views.map(|it| it.digest).collect()
     }
 
     /// The servers that would take a claim. Only a client that changes values takes a server from another cache.
@@ -209,9 +222,7 @@ impl Survey {
     fn time_to_claim(&self, takes_strangers: bool) -> Option<Duration> {
         let ours = &self.census.ours;
         self.behind(takes_strangers).next().filter(|_| !self.census.members.is_empty())?;
-        let dissenting = BTreeSet::from_iter(
-            self.views.values().filter(|it| it.listed != ours.listed).map(|it| it.digest),
-        );
+        let dissenting = self.dissenting();
         let others = self.behind(takes_strangers).map(|(_, address)| &self.answers[&address].status);
         let ages = others.filter(|it| dissenting.contains(&it.digest)).map(|it| it.date.since(it.changed_at));
         let youngest = ages.min().filter(|_| self.agreed == ours.listed);
@@ -230,7 +241,7 @@ impl Survey {
 
     /// A value that is stored at a server which has not been attested would be hidden.
     fn owes_attestation(&self) -> bool {
-        let is_owed = |(member, testimony): (&Member, &Arc<Testimony>)| {
+        let is_owed = |(member, testimony): (&Member, &Testimony)| {
             let status = &self.answers[&self.census.members[member].1].status;
             let (Attestation { since, as_of, .. }, ends) =
                 (&testimony.attestation, status.attested.watched.ends);
@@ -263,15 +274,14 @@ impl Survey {
             };
             claims.entry(status.run).or_insert(claim).seats.push(seat);
         }
-        let agreeing =
-            BTreeSet::from_iter(sources.iter().filter(|it| it.1.view.listed == ours.listed).map(|it| it.0));
+        let dissenting = self.dissenting();
         for (seat, address) in self.census.reached() {
             let (status, Some(query)) = (&self.answers[&address].status, queries.get_mut(&address)) else {
                 continue;
             };
             query.seen = Some((status.run, status.digest));
             query.claim = claims.get(&status.run).cloned();
-            query.is_active = agreeing.contains(&status.digest);
+            query.is_active = sources.contains_key(&status.digest) && !dissenting.contains(&status.digest);
             let is_member = members.get(&seat.member).is_some_and(|it| it.0 == seat);
             let testimony = self.testimonies.get(&seat.member).filter(|_| is_member);
             if let Some(testimony) = testimony.filter(|it| it.is_for_its_view || query.claim.is_some()) {
@@ -302,7 +312,12 @@ impl Survey {
         let others =
             Vec::from_iter(sources.values().map(|it| it.view.clone()).filter(|it| it.digest != ours.digest));
         let of_members = BTreeSet::from_iter(members.values().map(|(_, at)| self.answers[at].status.digest));
+        let has_all = |view: &Arc<View>| self.missed.iter().all(|(fact, date)| view.tells_of(fact, *date));
         Agreement {
+            is_recorded: !sources.is_empty() && others.iter().chain([ours]).all(has_all),
+            has_same_seats: others.iter().all(|view| {
+                view.past_owners(None).collect::<BTreeSet<_>>() == ours.past_owners(None).collect()
+            }),
             asked_at: self.asked_at,
             standings: members.iter().map(standing).collect(),
             ours: ours.clone(),

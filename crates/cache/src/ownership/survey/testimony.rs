@@ -25,6 +25,7 @@ struct Group {
     news: Stamp,
 }
 
+#[derive(Clone)]
 pub(super) struct Testimony {
     pub attestation: Attestation,
     /// The server may be told so while it keeps its view. Otherwise the client can only go by it, or send it with a claim.
@@ -120,8 +121,7 @@ impl Survey {
                     .seat_of(it.member)
                     .is_some_and(|seat| seat.address.is_some_and(|at| it.addresses.contains(&at)))
         };
-        self.views.values().all(|view| view.is_empty() || view.listed == census.ours.listed)
-            && self.listed.iter().all(is_in_place)
+        self.dissenting().is_empty() && self.listed.iter().all(is_in_place)
     }
 
     /// From when this client, or others that have told a member so, have seen only one list.
