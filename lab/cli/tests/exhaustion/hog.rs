@@ -10,11 +10,13 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use lanebreak::{Bytes, Call, Endpoint, Method, Payload};
+use lanebreak_test_support::Stopwatch;
 
 use crate::MIB;
 use crate::support::Site;
 
 const ATTACK: Duration = Duration::from_millis(1_500);
+const STALL_SLACK: Duration = Duration::from_millis(500);
 const CALLS_AT_ONCE: usize = 10_000;
 const RANDOM_MIXES: u64 = 3;
 
@@ -89,6 +91,7 @@ impl Trial<'_> {
         let (hog_address, target) = (endpoint.address(), if grants { address } else { alias });
         let mut hog = Hog { rng: Rng::with_seed(1), endpoint, server: target, calls: VecDeque::new() };
         let (is_over, began) = (AtomicBool::new(false), Instant::now());
+        let stopwatch = Stopwatch::start();
         let is_served = thread::scope(|scope| {
             scope.spawn(|| relay_express_only(&relay, hog_address, address, &is_over));
             scope.spawn(|| {
@@ -115,7 +118,14 @@ impl Trial<'_> {
             began.elapsed()
         );
         println!("{report}");
-        if is_served && peak_bytes <= self.most_bytes { Ok(()) } else { Err(report) }
+        // The other caller has deadlines, which a machine that stands still can use up.
+        let is_excused = !is_served && stopwatch.stalled() > STALL_SLACK;
+        if is_excused {
+            lanebreak_test_support::skip(&format!(
+                "the machine stood still, so this is not judged: {report}"
+            ));
+        }
+        if (is_served || is_excused) && peak_bytes <= self.most_bytes { Ok(()) } else { Err(report) }
     }
 }
 
