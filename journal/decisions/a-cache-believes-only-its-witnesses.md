@@ -1,5 +1,7 @@
 # A cache's server believes what it holds only while its witnesses can vouch for it
 
+[Dated facts](a-caches-past-is-dated-facts.md) have replaced these rules, which lost values.
+
 ## The problem
 
 [Epochs](a-cache-agrees-on-epochs.md) were an agreement among clients with no quorum, on a counter that restarts. An independent review found eight bugs in and around them, three of which gave old values.

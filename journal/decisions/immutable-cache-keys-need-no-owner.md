@@ -34,6 +34,7 @@ LMCache's `weights_tag` is inside the salt, where the storage connector cannot s
 
 The first design skipped all six rules. That overlooked that `clear` is the remedy for a bad value: [cleared values came back](../bugs/fixed/bug-a-clear-missed-the-immutable-values-of-an-unlisted-server.md).
 Now they skip only rules 4 and 6, which are the two that cost the misses. Every key of a fixed list of addresses already skips those. The wire is unchanged.
+Under [dated facts](a-caches-past-is-dated-facts.md), which came later, only a delete or clear voids them.
 
 ## Result
 

@@ -4,12 +4,12 @@ Found as: a developer's reading of the fix for last-1
 
 Kind: Restarts, failover and the rest
 
-Users see: Two caches share a key. A server of the first restarts at an address that the second still lists as its only server. If the second cache's client calls it first, the first cache loses the values on all its servers.
+Users see: Two caches share a key. A server of the first restarts at an address that the second still lists as its only server. If the second cache's client calls it first, the first cache loses the ordinary values on all its servers.
 
 ## Cause
 
 Two caches are joined when a writer lists all the members of one. The larger then forgets every key that the smaller may have changed, and one server may have changed any.
-It looks just like one service that went from {A} to {B} to {A, B}, with a client that missed the middle step. There the old values must go.
+It looks just like one service that went from {A} to {B} to {A, B}, with a client that missed the middle step. There the old values must go ([proof 5](../../decisions/a-caches-past-is-dated-facts.md#what-no-design-can-do)). Immutable values now stay, unless the small cache has removed one.
 
 ## What was tried
 

@@ -1,25 +1,32 @@
 # One silent server hides the others' values, if they had no client for a second
 
-Found as: the price of [the fix for cache-1](../fixed/bug-a-cache-member-that-returned-had-old-values.md)
+Found as: the price of the fixes for [cache-1](../fixed/bug-a-cache-member-that-returned-had-old-values.md) and [kv-4](../fixed/bug-old-values-came-back-under-a-list-of-addresses.md)
 
 Kind: Restarts, failover and the rest
 
-Users see: A cache lists its servers by name or by a service, and a server hears from no client for a second. That server's older values then miss until all the other servers have answered, and are lost if one of those restarts or is removed first. New values are stored as usual.
+Users see: A cache has a fixed list, and for a second every client is closed or paused. If a server falls silent in that time, the others' older ordinary values miss until it answers. They are lost if it restarts without its file in `/dev/shm`, as in a new container, or if a list of names drops it first. New values and immutable ones are not affected.
+
+What to do: Use immutable keys, or keep one client open.
+
+Proof: The other servers and the next client see just the same if the list was edited to that server alone, their keys were changed there, and the list was put back. A hit would then be an old value.
+
+Other tools: memcached gives the hit, and so the old value (not tried).
 
 ## How it showed
 
-A client stores on the names {A, B} and closes. B dies. A new client misses A's keys too, against P71.
+A client stores on {A, B} and closes. B dies. A new client misses A's keys too, against P71.
 
 ## Cause
 
-A sees just the same if it was cut off, its name was pointed at another server that only B met, and it came back as B died. There a hit would be an old value. No rule can keep both promises, and a miss is the lesser harm.
+[Proof 2](../../decisions/a-caches-past-is-dated-facts.md#what-no-design-can-do). No design can keep both P71 and Q110, and a miss is the lesser harm.
 
 ## What was tried
 
-An open client, even an idle one, keeps the servers' leases running, and one that may store [takes a silent server out of the view](../fixed/bug-a-pause-beside-a-dead-cache-server-cost-a-healthy-one-its-values.md).
-So engines that stay up meet this only if one server falls silent within about a second of a pause or cut of another, or of all clients. Values are hidden and not removed, so they return with a server that was only paused.
-A fixed list of addresses is exempt. With the rule taken out, the model finds a stale hit. [The decision](../../decisions/a-cache-believes-only-its-witnesses.md) says why a majority is not enough.
+A running client, even an idle one or one that may only look up, speaks for the time in which it runs. A server that was already silent before need not answer. Values are hidden and not removed, so they return with a server that was only paused.
+A server leaves its view in a file, so its successor can answer for it. `lanebreak cache` does that, and `Server::succeeding` in Rust.
+Lists of addresses used to be exempt, and gave old values.
 
 ## Test
 
-`a_server_that_died_while_no_client_was_open_costs_only_its_own_keys` in `crates/cache/tests/names.rs`. Outside the mark, new stores work, and everything returns with the silent server.
+`a_server_that_died_while_no_client_was_open_costs_only_its_own_keys` in `crates/cache/tests/names.rs`, and its twin for addresses and `a_restart_while_no_client_runs_costs_no_other_servers_values` in `histories.rs`.
+Outside the marks, new stores work, everything returns with the silent server, and a restart with the file costs nothing.

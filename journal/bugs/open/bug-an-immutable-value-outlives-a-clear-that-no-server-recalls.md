@@ -4,25 +4,27 @@ Found as: what is left of [an independent review's find](../fixed/bug-a-clear-mi
 
 Kind: Wrong answers
 
-Users see: A value under an immutable key, as the connectors for vLLM and SGLang use, can come back after `clear` or `delete` has succeeded. Its server must be out of the list at that time, and either silent or unknown to all the listed servers. It must then return while no running server that answers knows of both it and the removal. That matters only if the value was bad, or had to be erased. A client of a service that has itself called `clear` does not get it.
+Users see: A value under an immutable key, as the connectors for vLLM and SGLang use, can come back after `clear` or `delete` has succeeded. Its server must be out of the list at that time, or not be the key's owner, and be either silent or unknown to all the listed servers. It must then be given the key again while every server that knew of the removal is silent, out of the list, or has restarted without its file in `/dev/shm`. That matters only if the value was bad, or had to be erased. A client of a service that has itself called `clear` does not get it.
 
 What to do: Restart a server before you put it back. If you clear because of bad values, change the connector's tag too.
 
-Proof: The returning server and a new client see exactly what they would see if the cache had only been idle, or its other servers had died. Immutable keys exist to hit in those cases. Ordinary keys miss in them.
+Proof: The returning server and a new client see exactly what they would see if nothing had been removed, and the other servers had died. Immutable keys are promised to hit then. Only the client's own settings could tell the two apart, and a program that was started before the clear has the same in both.
 
 Other tools: memcached's `flush_all` also reaches only the servers to which it is sent (not tried).
 
 ## How it showed
 
-A client stores on the members {A}. Another clears {B}. A new client of {A} finds the values, against P270, Q108 and Q110.
+A client stores on the members {A}. Another clears {B}, and B stops. A new client of {A} finds the values, against P270, Q108 and Q110.
 
 ## Cause
 
-Immutable keys skip rules 4 and 6, and so choose the hit in histories 1 and 2 of [the decision](../../decisions/a-cache-believes-only-its-witnesses.md#what-no-rule-can-do). Ordinary keys do so only under a fixed list.
+[Proof 4](../../decisions/a-caches-past-is-dated-facts.md#what-no-design-can-do). An earlier proof said that no design could do better. That was too much: a review pointed out that a generation in the key cures `clear` and keeps the hits.
+But `clear` cannot raise a number that a later client will read, unless that client reaches a place that `clear` wrote to. So somebody must publish it beside the list, which is a setting. The connectors' tags are that setting.
 
 ## What was tried
 
-The other four rules apply to immutable keys, and carry a removal to a former member through any server that knew it. To apply all six would end this, and make immutable keys ordinary.
+- A server now leaves the removals that it knows of in a file. That cured the history in which the only witness restarts on its host.
+- Immutable keys were made to need attestation, like ordinary ones. This bug's test then passed, and four tests of their hits failed, since they no longer survived a time with no client. bcfcbf23 had chosen that side.
 
 ## Test
 

@@ -4,7 +4,7 @@ Found as: an independent review, what is left of cache-1
 
 Kind: Wrong answers
 
-Users see: A cache client can get a value that another client has replaced or deleted, if the two clients' lists of servers have no server in common. That happens when all servers are replaced while one client still has the old DNS record, or when a fixed list is replaced and put back while no client is open. Clients that start a cache at the same moment with different lists also miss each other's changes, until the lists agree.
+Users see: A cache client can get a value that another client has replaced or deleted, if no running server has been in both clients' caches and answers both. That happens when all servers are replaced while one client still has the old DNS record, when a fixed list is replaced and put back while no client is open, or when a partition parts two clients that have different lists. A common server that has just restarted without its file in `/dev/shm` does not count, and nor does one that another running cache has taken.
 
 What to do: Use keys that name their contents, so that no value needs replacing, as the connectors for vLLM and SGLang do. Otherwise replace servers a few at a time, and restart a server before you put it back.
 
@@ -22,12 +22,16 @@ Nothing that A or its client sees differs from a healthy cache in use. A rule th
 
 ## What was tried
 
-[Rule 6](../../decisions/a-cache-believes-only-its-witnesses.md) cures every history in which a service's clients have the same members. The other rules cure those in which they disagree but share a server.
-Rule 6 would cure fixed lists too. But it would empty every such cache whenever its clients restart, and to keep KV across that is what the engines use it for. P270 speaks only of services.
+[Attestation](../../decisions/a-caches-past-is-dated-facts.md) cures every history in which a service's clients have the same members. The facts cure those in which they disagree but share a server.
+A service's rule would cure fixed lists too. But it would empty every such cache whenever its clients restart, and to keep KV across that is what the engines use it for.
 
-Two beginnings that share a server look just like [two caches with one reused address](../fixed/bug-two-caches-emptied-each-other-over-one-reused-address.md), which must not be joined. The model meets that in 6 of 30,000 walks with lists of addresses, and in none of as many with lists of names.
+A server that restarts with nothing is a new one. If a client with another list finds it first, that begins a cache and stores at once, and the old clients learn of it only at their next heartbeat, or never if the server restarts again.
+Having every new cache's first ordinary store wait 1.5 s would close that. It was not built.
+If the other list has a running cache of its own, the history is just that of [two caches with one reused address](../fixed/bug-two-caches-emptied-each-other-over-one-reused-address.md), which must not be joined.
+
+Clients that began one cache at the same moment with different lists used to count as two caches. A lineage now counts as the client's own if one of its founders has a seat there.
 
 ## Test
 
 `a_client_that_never_hears_that_all_members_were_replaced_leaves_no_old_value` in `crates/cache/tests/histories.rs`. Outside the mark, the old values must go as soon as one client stores with all the servers of both.
-The model has `fixed_lists_that_count_as_two_caches_get_no_stale_hit`.
+The model has `a_server_that_restarts_with_nothing_into_another_list_leaves_no_stale_hit`.
