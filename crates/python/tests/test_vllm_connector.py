@@ -214,6 +214,42 @@ def test_media_that_vllm_only_numbers_are_known_by_their_contents(engine):
     assert loads(image(1, [1, 2]), image(2, [1, 2]))
 
 
+@pytest.mark.parametrize("prefill_has_caches", [False, True])
+@pytest.mark.parametrize("decode_has_caches", [False, True])
+def test_a_decoder_that_is_sent_only_an_images_uuid_and_grid_loads_its_kv(
+    engine, prefill_has_caches, decode_has_caches
+):
+    def image(name, offset=3, **fields):
+        data = {key: Unset(data=value) for key, value in (fields | {"grid": [1, 2, 2]}).items()}
+        return Unset(identifier=name, mm_position=Unset(offset=offset), data=data)
+
+    def loads(theirs, ours):
+        done, decode = (
+            request("p", {"do_remote_decode": True}, mm_features=theirs),
+            engine(None, decode_has_caches),
+        )
+        params = engine(None, prefill_has_caches)._scheduler.finished(done, range(10), completed=True)
+        decode.on_new_request(waiting := request("d", params, mm_features=ours))
+        return decode.get_num_new_matched_tokens(waiting, 0)[0] > 0
+
+    red = image("red", pixels=[1])
+    assert loads([red], [image("red")]) and not loads([red], [image("blue")])
+    if not (prefill_has_caches or decode_has_caches):
+        numbered = [red, image("renderer0-mm-1-image-1", 9, pixels=[2])]
+        assert loads(numbered, [image("red"), image("renderer0-mm-2-image-1", 9, pixels=[2])])
+        assert not loads(numbered, [image("red"), image("renderer0-mm-1-image-1", 9, pixels=[3])])
+        assert not loads(numbered, [image("red"), image("renderer0-mm-1-image-1", 9, embeds=[2])])
+
+
+def test_an_adapter_whose_relative_folder_has_gone_is_unknown(engine, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    sys.modules["huggingface_hub"].try_to_load_from_cache.side_effect = ValueError(
+        "no repository has such a name"
+    )
+    adapter = adapter_at("./gone")
+    assert not is_loaded(engine(), offer(engine(), adapter), adapter)
+
+
 @pytest.fixture
 def hub(load, tmp_path):
     """Its one adapter is downloaded to the returned folder."""

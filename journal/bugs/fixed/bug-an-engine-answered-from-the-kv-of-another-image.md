@@ -16,7 +16,7 @@ With both of its own caches off, vLLM does not hash media. It names them `render
 `vllm/_media.py` says when vLLM only numbers media. An offer then covers a digest of the tensors that the model gets. LMCache puts vLLM's names into its own keys, so there such a request shares nothing.
 To match the names' form would not do: with a processor's options vLLM hashes the name, which then looks like any other.
 
-A `uuid` that a client gives is still trusted while vLLM's caches are on, as vLLM trusts it. A front end that runs apart from its engine with other settings is not seen.
+A `uuid` that a client gives is still trusted while vLLM's caches are on, as vLLM trusts it, and [for an image that is left out](bug-a-decoder-without-caches-died-of-an-image-that-was-left-out.md). A front end that runs apart from its engine with other settings is not seen.
 
 ## Test
 

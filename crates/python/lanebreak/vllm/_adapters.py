@@ -56,8 +56,9 @@ def _snapshot_of(name: str) -> Path:
     from vllm import envs
 
     # What Hugging Face's cache has under the same name is not what ModelScope gave.
-    if not envs.VLLM_USE_MODELSCOPE and isinstance(
-        found := try_to_load_from_cache(name, "adapter_config.json"), str
-    ):
-        return Path(found).parent
+    if not envs.VLLM_USE_MODELSCOPE:
+        # The hub refuses a name such as "./adapter", which is that of a folder that has gone.
+        with contextlib.suppress(ValueError):
+            if isinstance(found := try_to_load_from_cache(name, "adapter_config.json"), str):
+                return Path(found).parent
     raise Unidentified("they are in no folder of this host")

@@ -11,13 +11,19 @@ def are_media_hashed(config: Any) -> bool:
     return not (media and media.mm_processor_cache_gb == 0 and not config.cache_config.enable_prefix_caching)
 
 
-def name_of(item: Any, is_hashed: bool) -> str:
-    """The same for two of a prompt's `mm_features` only if the model gets the same input from them."""
-    if is_hashed:
-        return str(item.identifier)
-    if item.data is None:
-        return secrets.token_hex(16)
-    return _digest([part for name, field in sorted(item.data.items()) for part in (name, field.data)])
+def describe(item: Any) -> str:
+    """One of a prompt's `mm_features`, as the digests of its name and of each of its fields."""
+    fields = [(name, field.data) for name, field in sorted((item.data or {}).items())]
+    parts = [item.identifier, *(fields or [secrets.token_hex(16)])]
+    return "_".join(_digest([part])[:32] for part in parts)
+
+
+def fits(description: str, item: Any, is_hashed: bool) -> bool:
+    """Whether `item` is the one that another engine has described, although that engine may only number its media."""
+    (name, *fields), (own_name, *own_fields) = description.split("_"), describe(item).split("_")
+    # A proxy may send a decoder only an image's uuid and grid.
+    is_left_out = set(own_fields) < set(fields)
+    return fields == own_fields or (name == own_name and (is_hashed or is_left_out))
 
 
 def _digest(value: Any) -> str:

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from typing import Any, TypeAlias
 
 from ._introductions import Introductions
-from ._offer import Engine, Offer, prompt_digest
+from ._offer import Engine, Offer, describe_prompt
 
 # Under vLLM's logger, to appear in the engine's log.
 log = logging.getLogger("vllm.lanebreak")
@@ -111,8 +111,8 @@ class Scheduler:
             log.warning("Recomputing %s: %s", request_id, error)
             return
         self._orders.append(Claim(request_id, engine, offer))
-        weights, fits = self._weights_for(request), 0 < offer.tokens <= request.num_tokens
-        if fits and offer.prompt == prompt_digest(request, offer.tokens, weights, self._are_media_hashed):
+        weights = self._weights_for(request)
+        if offer.is_for(request, weights, self._are_media_hashed):
             self._claimed[request_id] = offer, weights
             return
         self._orders.append(Drop(request_id))
@@ -162,7 +162,7 @@ class Scheduler:
         if not (wanted and completed and tokens > 0):
             return None
         held = tuple(blocks[: self._blocks_for(tokens)])
-        prompt = prompt_digest(request, tokens, self._weights_for(request), self._are_media_hashed)
+        prompt = describe_prompt(request, tokens, self._weights_for(request), self._are_media_hashed)
         offer = Offer(next(self._serials), held, tokens, prompt).signed(self.secret)
         self._orders.append(Hold(request_id, offer))
         return {
