@@ -13,6 +13,7 @@ The silence allows for news that is two holds old, and one pause. After a pause 
 ## Fix
 
 A client asks for no longer a hold than keeps its news two holds old. After a pause that is none, so both ends have fresh news within two round trips.
+Two pauses of a server that are each over two seconds [can still end a stream](../../runs/a-review-of-the-fixes-to-streams-and-connectors.md#left-open).
 
 ## Test
 

@@ -8,7 +8,7 @@ Users see: If your own code changes an engine's weights through `.data`, NumPy o
 
 What to do: Change weights through the engine's own update calls or the model's `load_weights`, which Lanebreak sees. Under vLLM, it is enough to reset the prefix cache after each change. If wrong pages have been stored, clear the cache, and restart any server that was silent or out of the list at that time. Or change the tag.
 
-Proof: Such a write tells nobody, so only reading the weights could show it. A write that is undone between two readings escapes any reading. One that lasts and is sparse escapes all but a reading of every weight at every step. One that lasts and is dense could be seen in a sample, which is not done: that part is a bug, and no limit.
+Proof: Such a write tells nobody, so only reading the weights could show it. A write that is undone between two readings escapes any reading. One that lasts and is sparse escapes all but a reading of every weight at every step. One that lasts and is dense could be seen in a sample, and a replaced layer in the model's list of modules. Neither is done: that part is a bug, and no limit.
 
 Other tools: vLLM's own prefix cache also keeps the old KV until it is reset.
 
@@ -39,8 +39,8 @@ An independent review objected that real writes last, and proposed a sample of t
 | One weight | 0 | 0 |
 | *A look at 194 tensors, where their counters take 0.02 ms* | 0.85 ms | 1.5 ms |
 
-So the review is right about dense writes, and the proof is corrected. The sample was not put into the connector. In vLLM 0.32 on a CPU, 16 of a small Llama's 27 parameters cannot be read, which is every linear layer but the head. So it would help only on a GPU.
-There a read must wait for the step, and must never touch the memory of an engine that sleeps. No GPU could be had to test either, and a mistake would crash engines that are sound.
+So the review is right about dense writes, and the proof is corrected. The sample was not put into the connector. In vLLM 0.32 on a CPU, 16 of a small Llama's 27 parameters cannot be read, which is every linear layer but the head. So there it would see only writes to the other 11, such as the embeddings.
+On a GPU a read must wait for the step, and must never touch the memory of an engine that sleeps. No GPU could be had to test either, and a mistake would crash engines that are sound.
 
 ## Test
 
