@@ -89,12 +89,13 @@ Only the last was built.
     cargo test -p lanebreak-cache --lib model_tests
 
 The model runs the real ledger and survey. It keeps the old checks for stale hits, and now also plays deletes, clears, immutable keys and files. `losses.rs` checks properties 2 and 3, with every bound at 1, at 2 and as it is.
-Its clocks all agree, and its stores are instantaneous. It found these wrong guesses before the design landed:
+Its clocks all agree, and its stores are instantaneous. It found these wrong guesses:
 
 - That a gap can be closed by whoever is a member now. A witness that had forgotten was first dropped from the list, and the rest then vouched for the gap. A gap from before a departure now stays.
 - That a witness is a name. The name had been pointed at another server, with a long memory of nothing.
 - That clients' word for one list can run on into the next. A new client inherited it across the change.
 - That a stale view anywhere is a reason to miss. A reader that alone knew of a dropped server missed for good. Only members' views count.
+- That each pass can choose anew whom to ask. Three former members whose views had dropped each other were asked in turn, and no round ended.
 - That a spared server may take [any delete](../bugs/fixed/bug-a-delete-went-to-a-server-that-had-just-left-the-list.md).
 
 On real processes, the review's two recorders played kills, wiped files, pauses and one-way cuts. The first, which checks for wrong values, found none in 12 runs of 45 s. The second, which checks for losses too, found neither in 3 runs of 60 s.

@@ -19,7 +19,7 @@ A first form kept the entries in a B-tree, which needs no shards. Its store of 2
 ## Test
 
 `a_large_value_evicts_small_ones_in_slices_and_the_tiniest_stay_within_the_capacity` in `crates/cache/src/server/tests.rs`, and `a_delete_or_clear_does_not_wait_for_the_threads_that_store_values` in `crates/cache/tests/cache.rs`.
-In the review's scene the slowest lookup took 14, 19 and 26 ms, on a machine with a load of 40.
+In the review's scene the slowest lookup took 14, 19, 26 and 86 ms, on a machine with a load of 40.
 
 ## Cost
 

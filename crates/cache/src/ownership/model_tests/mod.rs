@@ -312,6 +312,11 @@ fn a_server_that_restarts_with_nothing_into_another_list_leaves_no_stale_hit() {
 }
 
 #[test]
+fn former_members_whose_views_have_dropped_each_other_let_a_round_end() {
+    walk(9_859, Origin::Service, false).unwrap();
+}
+
+#[test]
 fn a_restarted_server_that_a_cut_off_client_takes_for_a_new_cache_gives_no_stale_hit() {
     walk(97_272, Origin::Names, false).unwrap();
 }

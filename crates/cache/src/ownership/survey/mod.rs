@@ -199,7 +199,8 @@ impl Survey {
             self.vigil.unanimous_since = now;
         }
 
-        self.others = self.census.acquaintances(&self.answers);
+        // Within a round they only grow, or servers whose views have dropped each other could be asked in turn without end.
+        self.others.extend(self.census.acquaintances(&self.answers));
         self.others.iter().all(|it| self.answers.contains_key(it) || self.given_up.contains(it))
     }
 
@@ -292,6 +293,7 @@ impl Survey {
     }
 
     fn conclude(&mut self, now: Duration) -> Agreement {
+        self.others = self.census.acquaintances(&self.answers);
         let claimable_at = self.time_to_claim(true).map(|wait| now + wait);
         let Census { members, sources, ours, .. } = &self.census;
         if !sources.is_empty() && sources.values().all(|it| it.view.listed == ours.listed) {
