@@ -1,7 +1,7 @@
 //! A server's connections: who gets one, and for how long it is kept.
 //!
-//! What must stay true: a connection lasts no longer than the key that it has proved, and no member or host can keep the others out
-//! by the number of its own.
+//! What must stay true: a connection lasts no longer than the key that its caller has proved last, and no member or host can keep
+//! the others out by the number of its own.
 
 use std::hash::Hash;
 use std::io;
@@ -15,7 +15,7 @@ use rustix::process::{Resource, getrlimit};
 
 use crate::connection::{CLOSE_IDLE_AFTER, Connection, End};
 use crate::handshake::{self, Proved};
-use crate::{Carrier, PAGES, Port, SLOTS, Seldom, Slot, Stream};
+use crate::{Carrier, PAGES, Port, RENEWAL, SLOTS, Seldom, Slot, Stream};
 
 /// The most that one caller has. At a full server, whoever has more than this beyond a newcomer gives one up.
 const CONNECTIONS_OF_A_CALLER: usize = SLOTS + PAGES + 1;
@@ -47,6 +47,12 @@ impl Carrier {
         let Proved { stands_for: (port, slot), from, key } = proved;
         let names = host.keys().ok_or_else(closed)?.names_of(key);
         let name = names.map_or_else(|| self.draw(key), |names| self.draw(names));
+        if (port, slot) == (Port::Express, RENEWAL) {
+            self.renew(from, Member { key, name });
+            // The key may have gone during the handshake.
+            host.keys().filter(|keys| !keys.holds(key)).inspect(|keys| self.on_keys_changed(keys));
+            return Ok(());
+        }
         if !self.make_room(port, Place { member: name, address: port.of(from), slot }) {
             return Ok(());
         }
@@ -70,10 +76,18 @@ impl Carrier {
         })
     }
 
+    /// Ties all connections of the caller at `from` to the key that it has just proved, so that they outlast its old one.
+    fn renew(&self, from: SocketAddr, proved: Member) {
+        let places =
+            [Port::Express, Port::Bulk].map(|port| (0..SLOTS).map(move |slot| (port.of(from), slot)));
+        let connections = places.into_iter().flatten().filter_map(|(to, slot)| self.connection_to(to, slot));
+        connections.for_each(|(connection, _)| connection.renew(proved));
+    }
+
     /// Ends the callers' connections whose keys are not among `keys`.
     pub fn on_keys_changed(&self, keys: &Keys) {
         for (connection, _) in self.connections().values() {
-            if connection.member.is_some_and(|member| !keys.holds(member.key)) {
+            if connection.member().is_some_and(|member| !keys.holds(member.key)) {
                 connection.end();
             }
         }
@@ -96,7 +110,7 @@ impl Carrier {
         }
         let places = all.iter().filter(|(_, (connection, _))| !connection.has_ended());
         let places = places.filter_map(|(&(address, slot), (connection, _))| {
-            Some(Place { member: connection.member?.name, address, slot })
+            Some(Place { member: connection.member()?.name, address, slot })
         });
         let Some(victim) = to_displace(places.collect(), newcomer) else {
             static LOGGED: Seldom = Seldom::new();

@@ -50,7 +50,7 @@ pub struct Connection {
     /// What its packets seem to come from, and to arrive at.
     pub addresses: Addresses,
     /// Only at a server.
-    pub member: Option<Member>,
+    member: Option<Mutex<Member>>,
     /// What waits for room in the socket. Whoever holds it may write.
     backlog: Mutex<VecDeque<u8>>,
     /// Who reads it, and when each last sent. Nobody does once it has ended.
@@ -89,7 +89,7 @@ impl Connection {
         let open = Open(Arc::new(Self {
             socket,
             addresses,
-            member: if let End::Server(member) = end { Some(member) } else { None },
+            member: if let End::Server(member) = end { Some(member.into()) } else { None },
             backlog: Mutex::default(),
             readers: vec![(inlet.clone(), Instant::now())].into(),
             unfinished: Mutex::default(),
@@ -100,6 +100,15 @@ impl Connection {
             all_backlogs: all_backlogs.clone(),
         }));
         inlet.add(&open.0).map(|()| open)
+    }
+
+    /// Who is at its far end, by the key that was proved last. `None` at a caller.
+    pub fn member(&self) -> Option<Member> {
+        self.member.as_ref().map(|member| *lock(member))
+    }
+
+    pub fn renew(&self, proved: Member) {
+        self.member.iter().for_each(|member| *lock(member) = proved);
     }
 
     pub fn send(&self, segment_bytes: usize, bytes: &[u8]) {

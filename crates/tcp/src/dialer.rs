@@ -1,5 +1,6 @@
 //! A caller's connections to one of a peer's ports: how each is made, and when it gets more than one.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
@@ -7,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanebreak_proto::{Addresses, Credential, Refusal};
+use lanebreak_proto::{Addresses, Credential, KeyId, Refusal};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -15,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::connection::{Connection, End, Open};
 use crate::handshake::{self, Offer};
 use crate::liveness::{self, Demand};
-use crate::{Carrier, Host, PAGES, Port, SLOTS, Slot};
+use crate::{Carrier, Host, PAGES, Port, RENEWAL, SLOTS, Slot, Stream};
 
 /// TCP would take a second to repeat a lost SYN, so the next attempt does. No farther peer can be reached.
 pub const CONNECT_WITHIN: Duration = Duration::from_millis(500);
@@ -106,20 +107,48 @@ impl Dialer {
         is_likely: bool,
         within: Duration,
     ) -> Result<Open, Failure> {
-        let Target { peer, port } = self.target;
+        let port = self.target.port;
+        let stream = self.prove(keys, (port, slot), is_likely, within).await?;
+        let inlet = self.host.inlet(port, slot, false).ok_or_else(closed)?;
+        let addresses = Addresses { from: self.target.address(), to: ([0; 4], 0).into() };
+        Ok(Connection::open(&stream, (End::Caller, slot), addresses, inlet, &self.carrier.backlog_bytes)?)
+    }
+
+    async fn prove(
+        &self,
+        keys: &[Arc<Credential>],
+        stands_for: (Port, Slot),
+        is_likely: bool,
+        within: Duration,
+    ) -> Result<Stream, Failure> {
+        let peer = self.target.peer;
         let turn = self.carrier.turns.connecting[usize::from(!is_likely)].acquire().await;
         let mut stream =
             timeout(within, crate::connect(self.local.ip(), peer, None)).await.map_err(io::Error::from)??;
         drop(turn);
         // It is the same for both ports and for each connection, so the server sees no change of address.
         let number = NonZeroU32::new(self.carrier.draw(peer) as u32).unwrap_or(NonZeroU32::MIN);
-        let offer = Offer { stands_for: (port, slot), port: self.local.port(), number };
+        let offer = Offer { stands_for, port: self.local.port(), number };
         timeout(HANDSHAKE_WITHIN, handshake::call(&mut *stream, offer, keys))
             .await
             .map_err(|late| handshake::Failure::BrokenOff(late.into()))??;
-        let inlet = self.host.inlet(port, slot, false).ok_or_else(closed)?;
-        let addresses = Addresses { from: self.target.address(), to: ([0; 4], 0).into() };
-        Ok(Connection::open(&stream, (End::Caller, slot), addresses, inlet, &self.carrier.backlog_bytes)?)
+        Ok(stream)
+    }
+
+    /// Proves our keys anew whenever they have changed while the port is in use. The server would otherwise end the connections, with
+    /// calls in them, when a rotation or a renewal takes the old key away. If a proof fails, that still happens.
+    pub async fn keep_key_fresh(&self, demand: &Demand) -> Infallible {
+        let offered = || self.host.keys().map_or_else(Vec::new, |keys| keys.for_carrier(self.target.peer));
+        let ids = |keys: &[Arc<Credential>]| -> Vec<KeyId> { keys.iter().map(|key| key.id).collect() };
+        let mut proved = ids(&offered());
+        loop {
+            demand.in_use.notified().await;
+            let keys = offered();
+            if ids(&keys) != proved {
+                proved = ids(&keys);
+                _ = self.prove(&keys, (Port::Express, RENEWAL), false, CONNECT_WITHIN).await;
+            }
+        }
     }
 
     /// For as long as the tasks are kept, each further slot of a bulk port gets a connection when that is wanted. That for pages

@@ -215,6 +215,7 @@ impl Task {
                 return ControlFlow::Break(Outcome::Broke { was_in_use: was_in_use || open.take_use() });
             }
             successor = dialer.successor(&demand, took) => return ControlFlow::Continue(successor),
+            never = dialer.keep_key_fresh(&demand) => match never {},
             is_back = self.await_udp(&open, &mut was_in_use) => is_back,
         };
         drop(in_use);

@@ -22,7 +22,7 @@ use lanebreak_proto::carrier::carried;
 use lanebreak_proto::{Credential, Key, KeyId, Keys, VERSION};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::{PAGES, Port, SLOTS, Slot};
+use crate::{PAGES, Port, RENEWAL, SLOTS, Slot};
 
 /// A connection's first byte. The slot is added to it.
 const FOR_EXPRESS: u8 = 0x21;
@@ -104,6 +104,7 @@ pub async fn answer(
     let stands_for = match hear(stream, &mut said).await? {
         [FOR_EXPRESS] => (Port::Express, 0),
         [purpose] if purpose == FOR_EXPRESS + PAGES as u8 => (Port::Express, PAGES),
+        [purpose] if purpose == FOR_EXPRESS + RENEWAL as u8 => (Port::Express, RENEWAL),
         [purpose] if usize::from(purpose ^ FOR_BULK) < SLOTS => (Port::Bulk, (purpose ^ FOR_BULK).into()),
         _ => return Err(io::ErrorKind::InvalidData.into()),
     };

@@ -62,6 +62,8 @@ const SLOTS: usize = 8;
 type Slot = usize;
 /// The express lane has one further slot, so that no short call waits in a socket behind a page.
 const PAGES: Slot = 1;
+/// A connection in this slot of the express lane carries nothing. It only proves a newer key for its caller's others (rule C5).
+const RENEWAL: Slot = 2;
 
 /// One of an endpoint's two UDP ports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -27,5 +27,5 @@ A fixed share for each address was rejected: behind a sidecar all callers have o
 
 ## Cost
 
-When a key is rotated out, a caller that had proved it connects again, which can cost its calls a retransmission. At a full server each newcomer costs a walk of all connections.
+A rotation [at first failed calls](bug-a-rotation-cut-the-connections-of-calls-by-tcp.md). At a full server each newcomer costs a walk of all connections.
 Endpoints that share both a key and an IP address still count as one, so one of them can keep the others out until that key is removed.

@@ -27,6 +27,43 @@ fn the_connections_of_a_key_that_is_removed_end_and_no_others() {
 }
 
 #[test]
+fn a_rotation_ends_no_connection_of_a_caller_that_is_in_use() {
+    in_own_network(|| {
+        block(&[ALL_UDP]);
+        let (server, caller) = pair();
+        let mut old = Key::from([7; 32]);
+        // A stall of the machine can break a connection by itself, so there are several rotations.
+        let keeps_connections = |byte| {
+            let new = Key::from([byte; 32]);
+            assert_served(&caller);
+            let before = callers_ports();
+            server.set_keys(Keys::from(old.clone()).also(new.clone()));
+            caller.set_keys(Keys::from(new.clone()).also(old.clone()));
+            for _ in 0..100 {
+                _ = call(&caller, 100);
+                thread::sleep(Duration::from_millis(10));
+            }
+            server.set_keys(new.clone());
+            caller.set_keys(new.clone());
+            old = new;
+            assert_served(&caller);
+            !before.is_empty() && callers_ports().is_superset(&before)
+        };
+        assert!((10..15).any(keeps_connections));
+    });
+}
+
+/// The far ends of the server's open connections.
+fn callers_ports() -> HashSet<String> {
+    let table = std::fs::read_to_string("/proc/thread-self/net/tcp").unwrap();
+    let rows = table.lines().map(|row| Vec::from_iter(row.split_whitespace()));
+    let (servers_port, established) = (format!(":{:04X}", 7400), "01");
+    rows.filter(|row| row[1].ends_with(&servers_port) && row[3] == established)
+        .map(|row| row[2].into())
+        .collect()
+}
+
+#[test]
 fn the_connections_of_a_certificate_that_is_revoked_end() {
     in_own_network(|| {
         block(&[ALL_UDP]);
