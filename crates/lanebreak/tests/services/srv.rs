@@ -4,7 +4,9 @@ use std::net::UdpSocket;
 use std::pin::pin;
 use std::time::Duration;
 
-use hickory_resolver::proto::op::ResponseCode;
+use hickory_resolver::proto::op::{Message, ResponseCode};
+use hickory_resolver::proto::rr::rdata::NS;
+use hickory_resolver::proto::rr::{Name, RData, Record};
 use lanebreak::{Changes, Service, ServiceError, block_for};
 use lanebreak_test_support::in_own_network;
 
@@ -83,6 +85,38 @@ fn a_second_name_server_is_asked_only_if_the_first_fails() {
 
         names.settings.write("nameserver 127.0.0.2\nnameserver 127.0.0.1\noptions timeout:1");
         assert_eq!(first_members().unwrap(), ["pod.example.:7400"]);
+    });
+}
+
+#[test]
+fn a_name_server_whose_port_is_closed_is_not_waited_for() {
+    in_own_network(|| {
+        let names = NameServer::start(1);
+        names.list([2]);
+        names.set("_w._udp.example", Reply::Servers(vec![(0, "pod.example.", 7400)]));
+        names.settings.write("nameserver 127.0.0.2\nnameserver 127.0.0.1\noptions timeout:30");
+        let service = Service::srv("_w._udp.example.").unwrap();
+        crate::eventually("the members are found", || *service.members() == ["pod.example.:7400"]);
+    });
+}
+
+#[test]
+fn a_referral_does_not_hide_the_next_name_server() {
+    in_own_network(|| {
+        let (names, referring) = (NameServer::start(1), UdpSocket::bind("127.0.0.2:53").unwrap());
+        std::thread::spawn(move || {
+            let mut query = [0; 512];
+            while let Ok((length, from)) = referring.recv_from(&mut query) {
+                let mut reply = Message::from_vec(&query[..length]).unwrap().into_response();
+                reply.authorities.push(Record::from_rdata(Name::root(), 1, RData::NS(NS(Name::root()))));
+                referring.send_to(&reply.to_vec().unwrap(), from).unwrap();
+            }
+        });
+        names.list([2]);
+        names.set("_w._udp.example", Reply::Servers(vec![(0, "pod.example.", 7400)]));
+        names.settings.write("nameserver 127.0.0.2\nnameserver 127.0.0.1");
+        let service = Service::srv("_w._udp.example.").unwrap();
+        crate::eventually("the members are found", || *service.members() == ["pod.example.:7400"]);
     });
 }
 

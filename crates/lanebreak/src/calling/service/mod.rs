@@ -1,6 +1,6 @@
 //! Services: sets of servers that are called as one.
 //!
-//! `list`, `file`, `dns` and `srv` say who the members are, and `changes` tells the application. `members` knows their addresses and which to avoid, `placement`
+//! `list`, `file`, `dns` and `srv` say who the members are, the last by asking `name_servers`, and `changes` tells the application. `members` knows their addresses and which to avoid, `placement`
 //! orders them for a key, and `choice` picks one for a call. `attempt` sends the call, and decides whether it may be
 //! sent again. `keeper` is the thread that does so. `resolving` looks up members' names, `lookup` keeps what came of
 //! that, and `checks` tells by it whether a member's address may have passed to a stranger.
@@ -20,6 +20,8 @@ mod keeper;
 mod list;
 mod lookup;
 mod members;
+#[cfg(feature = "dns")]
+mod name_servers;
 mod placement;
 mod resolving;
 mod roles;

@@ -3,17 +3,12 @@
 use std::sync::{Once, mpsc};
 use std::time::{Duration, Instant};
 
-use hickory_resolver::TokioResolver;
-use hickory_resolver::config::ResolverConfig;
-use hickory_resolver::lookup::Lookup;
-use hickory_resolver::net::NetError;
-use hickory_resolver::net::runtime::TokioRuntimeProvider;
 use hickory_resolver::proto::rr::rdata::SRV;
 use hickory_resolver::proto::rr::{Name, RData};
-use hickory_resolver::system_conf::read_system_conf;
 use lanebreak_proto::MAX_TIMEOUT;
 
 use super::dns::{MIN_INTERVAL, TTL_BOUNDS};
+use super::name_servers::NameServers;
 use super::{Service, ServiceError, list};
 use crate::calling::names::Search;
 
@@ -57,15 +52,13 @@ fn look_up(names: &mut [(String, Search)]) -> Result<(Vec<String>, Instant), Str
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(|it| failed(&it))?;
     runtime.block_on(async {
-        let name_servers = name_servers().map_err(|it| failed(&it))?;
+        let name_servers = NameServers::of_the_system().map_err(|it| failed(&it))?;
         let (mut members, mut expires_at) = (Vec::new(), Instant::now() + TTL_BOUNDS.1);
         for (name, search) in names {
             // The resolver's own search would pass over a domain that fails, and then report that there are no records.
             let mut found = None;
             for full_name in search.candidates(name) {
-                match ask_in_turn(&name_servers, Name::from_ascii(&full_name).map_err(|it| failed(&it))?)
-                    .await
-                {
+                match name_servers.ask(Name::from_ascii(&full_name).map_err(|it| failed(&it))?).await {
                     Err(error) if error.is_no_records_found() => continue,
                     answer => found = Some(answer.map_err(|it| failed(&it))?),
                 }
@@ -88,31 +81,6 @@ fn look_up(names: &mut [(String, Search)]) -> Result<(Vec<String>, Instant), Str
         }
         Ok((members, expires_at))
     })
-}
-
-/// A resolver for each name server that /etc/resolv.conf has now. One resolver for all would believe whichever answers first.
-fn name_servers() -> Result<Vec<TokioResolver>, NetError> {
-    let (config, mut options) = read_system_conf()?;
-    // A failure goes on to the next name server, or to the next lookup.
-    options.attempts = 0;
-    let resolver = |server| {
-        let config = ResolverConfig::from_parts(None, Vec::new(), vec![server]);
-        let builder = TokioResolver::builder_with_config(config, TokioRuntimeProvider::default());
-        builder.with_options(options.clone()).build()
-    };
-    config.name_servers().iter().cloned().map(resolver).collect()
-}
-
-/// The word of the first name server that does not fail, as in the C library.
-async fn ask_in_turn(name_servers: &[TokioResolver], name: Name) -> Result<Lookup, NetError> {
-    let mut failure = NetError::NoConnections;
-    for name_server in name_servers {
-        match name_server.srv_lookup(name.clone()).await {
-            Err(error) if !error.is_no_records_found() => failure = error,
-            answer => return answer,
-        }
-    }
-    Err(failure)
 }
 
 /// A record that nobody can call gives no member, and does not hide the others.
