@@ -133,7 +133,9 @@ impl lb_endpoint {
         };
         Some(match self.gives_jobs {
             true => lb_completion { token: 0, request: ptr::null_mut(), job: Some(Box::new(job)) },
-            false => lb_completion { token: 0, request: job.start()?, job: None },
+            false => {
+                lb_completion { token: 0, request: job.start(lanebreak::Job::start_in_place)?, job: None }
+            }
         })
     }
 

@@ -55,16 +55,18 @@ pub struct lb_job {
 #[unsafe(no_mangle)]
 pub extern "C" fn lb_start(job: Option<Box<lb_job>>) -> *mut lb_request {
     let mut request = None;
-    guard(|| required(job, "job").and_then(|job| job.owner.claim(job)).map(|job| request = job.start()));
+    guard(|| {
+        required(job, "job").and_then(|job| job.owner.claim(job)).map(|job| request = job.start(Job::start))
+    });
     request.unwrap_or(ptr::null_mut())
 }
 
 impl lb_job {
-    /// Gives the request to C.
-    pub fn start(self) -> Option<*mut lb_request> {
+    /// Gives the request to C, if `start` allows. A program that starts its jobs itself may copy each request first, as Go does.
+    pub fn start(self, start: fn(Job) -> Option<(Request, Responder)>) -> Option<*mut lb_request> {
         let Self { job, method, queue, owner } = self;
         queue.upgrade().filter(|queue| !queue.is_closed())?;
-        let (request, responder) = job.start()?;
+        let (request, responder) = start(job)?;
         let (role, identity) = (request.role().unwrap_or(""), request.identity().unwrap_or(""));
         let _text = format!("{method}\0{role}\0{identity}\0{}\0", request.peer());
         let mut parts = _text.split_inclusive('\0');

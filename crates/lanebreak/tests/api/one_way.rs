@@ -66,6 +66,42 @@ fn a_pause_of_the_whole_server_does_not_count_as_time_in_the_handler() {
     });
 }
 
+/// A message, and the time that a binding is given to copy it.
+fn long_message() -> (Bytes, Duration) {
+    (vec![0; 64 << 20].into(), Duration::from_nanos(4 * (64 << 20)))
+}
+
+#[test]
+fn a_long_message_waits_for_no_copy_that_is_not_made() {
+    let ((starts, started), (_release, released)) = (mpsc::channel(), crossbeam_channel::bounded::<()>(0));
+    let note = Handler::blocking(move |_| {
+        _ = (starts.send(Instant::now()), released.recv_timeout(Duration::from_secs(2)));
+        Ok(Bytes::new())
+    });
+    let (server, client, (message, copy_time)) =
+        (bind(builder().handle("note", note)), bind(builder()), long_message());
+    // A stall can make any one try late.
+    let is_prompt = |_| {
+        let is_confirmed = client.send(server.address(), "note", message.clone()).wait().is_ok();
+        started.try_iter().last().is_some_and(|began| is_confirmed && began.elapsed() < copy_time)
+    };
+    assert!((0..20).any(is_prompt));
+}
+
+#[test]
+fn a_long_message_is_confirmed_once_its_binding_has_copied_it() {
+    let ((server, jobs), client, (message, copy_time)) = (binding(), bind(builder()), long_message());
+    let sent = client.send(server.address(), "note", message);
+    let (job, began) = (jobs.recv_timeout(Duration::from_secs(2)), Instant::now());
+    let _started = job.ok().and_then(Job::start);
+    expect_failure("bug-a-long-message-to-a-slow-go-handler-ends-unknown", "all the time", || {
+        assert!(
+            sent.wait().is_ok() && began.elapsed() < copy_time,
+            "it waited all the time that a copy may take"
+        );
+    });
+}
+
 #[test]
 fn a_message_does_not_succeed_however_long_its_thread_stands_still() {
     let ((server, jobs), client) = (binding(), bind(builder()));

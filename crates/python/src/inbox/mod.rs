@@ -53,7 +53,7 @@ impl Waiting {
         }
         Some(match self {
             Self::Call(job) => {
-                let (request, responder) = job.start()?;
+                let (request, responder) = job.start_in_place()?;
                 let duty = Duty::Call(Responder::new(responder));
                 Request::new(py, request).map(|request| (request, duty))
             }

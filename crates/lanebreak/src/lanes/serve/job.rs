@@ -29,13 +29,20 @@ pub struct Job {
 impl Job {
     /// What to run the handler with, unless it is too late to (rule D2) or its caller has no memory left.
     pub fn start(self) -> Option<(Request, Responder)> {
-        let now = self.request.clock().now();
-        self.start_at(now)
+        let (now, bytes) = (self.request.clock().now(), self.request.body.len());
+        self.start_at(now, bytes)
     }
 
-    /// The same, for a caller that has just read the clock.
+    /// The same, for a binding whose handler gets the request with no copy. A long one-way message is then confirmed sooner.
+    #[doc(hidden)]
+    pub fn start_in_place(self) -> Option<(Request, Responder)> {
+        let now = self.request.clock().now();
+        self.start_at(now, 0)
+    }
+
+    /// The same, for a caller that has just read the clock, and may copy so many bytes before the handler begins.
     #[inline]
-    pub(super) fn start_at(self, now: Time) -> Option<(Request, Responder)> {
+    pub(super) fn start_at(self, now: Time, copied_bytes: usize) -> Option<(Request, Responder)> {
         let Self { mut request, mut responder, one_way } = self;
         let (bundle, is_urgent) = (&*request.bundle, request.is_urgent);
         let lanes = bundle.lanes();
@@ -74,7 +81,7 @@ impl Job {
             // Its sender hears only the receipt.
             (request.is_detached, responder.unanswered) = (true, None);
             responder.count(Some(0));
-            responder.receipt = Some(Receipt::new(&request, responder.queued()));
+            responder.receipt = Some(Receipt::new(&request, responder.queued(), copied_bytes));
         }
         Some((request, responder))
     }
@@ -99,7 +106,7 @@ impl Job {
     #[inline]
     pub(super) fn run(self, kind: &Kind, quickness: Option<&Quickness>, now: Time) -> bool {
         let _span = spans::handler(&self.request).entered();
-        match (kind, self.start_at(now), quickness) {
+        match (kind, self.start_at(now, 0), quickness) {
             (Kind::Inline(handler), Some((request, responder)), Some(quickness)) => {
                 let (bytes, clock) = (request.body.len(), request.clock());
                 let (began, reply) = (clock.now(), handler(request));

@@ -18,7 +18,7 @@ use crate::base::watchdog::Deadline;
 
 /// Several time slices of a busy core.
 const START_TIME: Duration = Duration::from_millis(50);
-/// A binding may copy a request before its handler begins.
+/// For a request that is copied before its handler begins.
 const COPY_NANOS_PER_BYTE: u64 = 4;
 /// That time is counted in ticks, so a pause of the whole process counts as one tick at most.
 const TICK: Duration = Duration::from_millis(10);
@@ -41,10 +41,10 @@ struct Countdown {
 }
 
 impl Receipt {
-    /// That of a request which is about to be given to its handler.
-    pub fn new(request: &Request, queued: Duration) -> Arc<Self> {
+    /// That of a request which is about to be given to its handler, once `copied_bytes` of it have been copied.
+    pub fn new(request: &Request, queued: Duration, copied_bytes: usize) -> Arc<Self> {
         let (now, lanes) = (request.clock().now(), request.bundle.lanes());
-        let copy_time = Duration::from_nanos(COPY_NANOS_PER_BYTE * request.body.len() as u64);
+        let copy_time = Duration::from_nanos(COPY_NANOS_PER_BYTE * copied_bytes as u64);
         let receipt = Arc::new_cyclic(|this| Self {
             bundle: request.bundle.clone(),
             index: request.index,

@@ -164,7 +164,7 @@ impl TokioHandler {
         now: &mut Time,
     ) -> Option<Started> {
         let (clock, began) = (job.request.clock(), *now);
-        let (request, mut responder) = job.start_at(began)?;
+        let (request, mut responder) = job.start_at(began, 0)?;
         let span = spans::handler(&request).entered();
         let mut task = handler(request);
         // A future that is done is dropped first, since its destructor's time is the handler's too.
