@@ -31,3 +31,5 @@ The kernel's timers stay. With no proxy they find a break in 0.45 s, a little so
 | No path from the proxy to the server, for 15 s | Calls fail for 11 s more, by the review | The last failure began 0.65 s after the path was back, in one run |
 
 A server of 0.2.0 drops the echo as a damaged packet. The wire stays at version 4, since calls still succeed with it: none of 1,255 calls of 100 B to 8 MB failed, and the slowest took 0.08 s. With a new server those loads opened no connection.
+That was on loopback. Through a proxy with a round trip of 100 ms and 100 Mbit/s, an independent review saw 22 pulls of 10 MB fail out of 25, where either version alone failed none. So the upgrade has an order: servers that take TCP go first.
+A caller could instead wait for one echo before it trusts a silence. That would be code for an old wire alone, and would hide a break that came before the first echo.

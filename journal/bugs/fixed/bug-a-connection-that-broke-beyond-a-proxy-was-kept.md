@@ -25,4 +25,4 @@ Three of them fail without the fix: for all connections, for the further ones of
 ## Cost
 
 While a peer on TCP is being called, its caller has a timer of 125 ms, and sends about one echo a second by the connection for pages, and up to four by each quiet one of the bulk lane.
-A server of 0.2.0 answers no such echo, so a new caller replaces its connections to it twice a second. Calls by UDP pay nothing.
+A server of 0.2.0 answers no such echo, so a new caller replaces its connections to it twice a second. At a round trip of 100 ms that failed most pulls of 10 MB, so servers that take TCP are to be upgraded first. Calls by UDP pay nothing.

@@ -1,6 +1,7 @@
 //! Methods that are declared idempotent.
 
 use std::net::{SocketAddr, UdpSocket};
+use std::process::Command;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, channel};
@@ -8,6 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use lanebreak::{Endpoint, Handler, Outcome, Service, ToPeer};
+use lanebreak_test_support::{expect_failure, in_own_network};
 
 use super::{builder, caller, key_of, server, who};
 
@@ -116,4 +118,35 @@ fn a_one_way_message_of_a_declared_method_still_needs_a_handshake() {
     let (message, call) = (caller.send(mortal.address, "who", ""), caller.call(mortal.address, "who", ""));
     assert_eq!(message.wait().unwrap_err().outcome(), Outcome::NotExecuted);
     assert_eq!(call.wait().unwrap_err().outcome(), Outcome::Unknown);
+}
+
+/// The first run answers once its call has moved on, and no other run ever does. A call with no buffer would take that answer.
+#[test]
+fn a_call_into_a_buffer_takes_the_answer_of_a_member_that_was_briefly_silent() {
+    in_own_network(|| {
+        let (starts, started) = channel();
+        let members = ["127.0.0.2", "127.0.0.3"].map(|host| {
+            let starts = starts.clone();
+            let work = Handler::deferred(move |_, responder| _ = starts.send((host, responder)));
+            builder().handle("who", work).bind((host, 7400)).unwrap()
+        });
+        let service = Service::new(members.each_ref().map(Endpoint::address)).unwrap();
+        let nft = |rules: &str| assert!(Command::new("nft").arg(rules).status().unwrap().success());
+        let (caller, longer_than_a_call) = (declaring(), Duration::from_secs(3));
+        let call = caller.call_into(service.any(), "who", "", [0; 8]);
+        let mut _second_run = None;
+        if let Ok((host, first_run)) = started.recv_timeout(longer_than_a_call) {
+            // By then it has said that it is working on the call.
+            std::thread::sleep(Duration::from_millis(200));
+            nft(&format!(
+                "table ip t {{ chain c {{ type filter hook input priority 0; ip daddr {host} drop; }}; }}"
+            ));
+            _second_run = started.recv_timeout(longer_than_a_call).ok();
+            nft("flush ruleset");
+            first_run.respond(Ok("done".into()));
+        }
+        expect_failure("bug-a-short-pause-costs-a-slow-call-into-a-buffer", "thrown away", || {
+            assert!(call.wait().is_ok(), "the first run's answer was thrown away");
+        });
+    });
 }
