@@ -21,12 +21,11 @@ use lanebreak_proto::Keys;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::base::error::KEY_FILE_VARIABLE;
+use crate::base::name_cache::for_each_lookup;
 use crate::fork::PerProcess;
 
 /// The most versions of one key file that are remembered.
 const MAX_VERSIONS: usize = 256;
-/// Linux follows no more symbolic links in one path.
-const MAX_LINKS: usize = 40;
 /// A longer file is not searched for keys. This has room for some 3,000.
 const MAX_SEARCHED_BYTES: u64 = 256 << 10;
 /// A key is remembered by its voucher for this, which tells nothing of the key.
@@ -151,22 +150,11 @@ fn paths_on(device: u64) -> Vec<PathBuf> {
 
 /// Resolves `path` as the kernel does, up to the first name that is missing.
 fn entries_of(path: &Path) -> Vec<(Inode, OsString)> {
-    let last_first = |path: &Path| Vec::from_iter(path.iter().rev().map(OsString::from));
-    let (mut entries, mut folder, mut names, mut links) =
-        (Vec::new(), PathBuf::from("/"), last_first(path), 0);
-    while let Some(name) = names.pop()
-        && let Ok(facts) = folder.metadata()
-    {
-        match folder.join(&name).read_link() {
-            Ok(_) if links == MAX_LINKS => break,
-            Ok(target) => {
-                links += 1;
-                names.extend(last_first(&target));
-            }
-            Err(_) => folder.push(&name),
-        }
-        entries.push((Inode::from(&facts), name));
-    }
+    let mut entries = Vec::new();
+    _ = for_each_lookup(path, |lookup| {
+        entries.push((Inode::from(&lookup.folder.metadata()?), lookup.name.into()));
+        Ok(lookup.folder.join(lookup.name).read_link().ok())
+    });
     entries
 }
 
