@@ -23,4 +23,4 @@ Linking the draft into place was considered, since a link replaces nothing. It w
 
 ## Cost
 
-A push to a new name on FUSE lists its folder, for a second at most. A daemon that answers listings from its cache too, or takes longer, can still hide a new name.
+A push to a new name on FUSE lists its folder, at first [for a second at most](bug-a-slow-listing-let-a-push-replace-a-later-one.md). A daemon that answers listings from its cache too can still hide a new name.

@@ -4,21 +4,17 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::time::{Duration, Instant};
 
 use cap_std::fs::Dir;
 use lanebreak::layers::{ask_the_server, for_each_lookup};
 use rustix::fs::{AtFlags, StatxFlags, linkat, statx};
 
 use crate::common::descriptors::if_any;
-use crate::disk::commit::start_again;
+use crate::disk::commit::{is_withdrawn, start_again};
 use crate::disk::locality::{is_on_a_local_disk, is_on_fuse};
 use crate::disk::page_cache::was_made;
 use crate::disk::place::Place;
 use crate::disk::store::if_found;
-
-/// A commit must not wait for the listing of a huge folder.
-const LONGEST_LISTING: Duration = Duration::from_secs(1);
 
 /// Makes the next look at `name` show all that other hosts have done to it until now.
 pub(crate) fn refresh_name(folder: &Dir, name: impl AsRef<Path>) -> io::Result<()> {
@@ -58,12 +54,14 @@ pub(crate) fn check_absent(folder: &Dir, place: &Place) -> io::Result<()> {
     if !is_on_fuse(folder) {
         return Ok(());
     }
-    let (began, entries) = (Instant::now(), folder.entries()?.flatten());
-    let mut names = entries.map(|entry| entry.file_name()).take_while(|_| began.elapsed() < LONGEST_LISTING);
-    if !names.any(|name| name == place.name) {
-        return Ok(());
+    for entry in folder.entries()? {
+        if is_withdrawn() {
+            return Err(start_again());
+        } else if entry?.file_name() == place.name {
+            return Err(if place.occupant(folder)?.is_some() { start_again() } else { hidden_by_a_daemon() });
+        }
     }
-    Err(if place.occupant(folder)?.is_some() { start_again() } else { hidden_by_a_daemon() })
+    Ok(())
 }
 
 /// The same for a name that has a file. A daemon that works by paths makes a new `link` to the file that is truly there.

@@ -82,13 +82,23 @@ fn the_push_after_a_killed_commit_never_shows_that_ones_file_and_keeps_its_right
     });
 }
 
-/// The outer mount's daemon works on the inner mount, whose cache is out of a transfer's reach.
 #[test]
 fn a_daemon_with_a_cache_of_its_own_lets_no_push_replace_a_later_one() {
-    in_own_network(|| {
+    no_push_replaces_a_later_one_through_a_daemon(Duration::ZERO);
+}
+
+#[test]
+fn a_daemon_that_lists_a_folder_slowly_lets_no_push_replace_a_later_one() {
+    no_push_replaces_a_later_one_through_a_daemon(Duration::from_millis(1_200));
+}
+
+/// The outer mount's daemon works on the inner mount, whose cache is out of a transfer's reach.
+fn no_push_replaces_a_later_one_through_a_daemon(listing_time: Duration) {
+    in_own_network(move || {
         let there = TempDir::new().unwrap();
         let Some(inner) = RemoteFile::mount(File::open(&there).unwrap()) else { return };
-        let outer = RemoteFile::mount(File::open(inner.path()).unwrap()).unwrap();
+        let outer =
+            RemoteFile::mount_listing_slowly(File::open(inner.path()).unwrap(), listing_time).unwrap();
         let (gate, client) = (Gate::shut(), bind(builder()));
         let server = serve(gate.before(Folder::open(outer.path()).unwrap()));
         let mut earlier = client.push(server.address(), "a", "earlier");
