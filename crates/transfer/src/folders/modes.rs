@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::manifest::Manifest;
 use crate::common::descriptors::patiently;
-use crate::common::message::decode;
+use crate::common::message::{Ticket, decode};
 use crate::disk::page_cache::was_made;
 use crate::disk::parallel::{self, Stop};
 use crate::disk::rights::mode::SourceMode;
@@ -52,12 +52,14 @@ impl Modes {
     }
 }
 
-/// The permissions that the umask, or a default ACL, allows in the `draft`. A new folder beside it shows them. That has the name of
-/// the [hidden folder](super::hidden)'s place for unfinished work, and so is removed with it.
+/// The permissions that the umask, or a default ACL, allows in the `draft` now. A new folder shows them. That is made in the
+/// [hidden folder](super::hidden)'s place for unfinished work, and so is removed with it.
 fn allowed_bits(parent: &Dir, draft: &Path) -> io::Result<u32> {
-    let probe = draft.with_file_name("new");
-    match parent.create_dir(&probe) {
-        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
-        _ => Ok(parent.symlink_metadata(&probe)?.mode() & 0o777 | 0o700),
+    let unfinished = draft.with_file_name("new");
+    let probe = unfinished.join(format!("{:016x}", Ticket::random().0));
+    match parent.create_dir(&unfinished) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+        _ => parent.create_dir(&probe)?,
     }
+    Ok(parent.symlink_metadata(&probe)?.mode() & 0o777 | 0o700)
 }

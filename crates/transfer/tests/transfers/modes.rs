@@ -186,3 +186,22 @@ fn a_folders_draft_is_resumed_with_the_modes_that_its_source_has_by_then() {
         assert_modes_of_folder(&scene.here("copy"));
     });
 }
+
+#[test]
+fn a_folders_draft_is_resumed_within_the_umask_of_the_new_attempt() {
+    Scene::play(|scene| {
+        make_folder(&scene.there("folder"), 3 * MB);
+        let pull = |client: Endpoint| {
+            (client.pull_folder(scene.server.address(), "folder", scene.here("copy")), client)
+        };
+        let umask = rustix::process::umask(Mode::empty());
+        let (mut first, _client) = pull(bind(builder().link_gbps(0.02)));
+        eventually("it moves", || first.progress().done_bytes > 0);
+        first.cancel();
+        first.wait().unwrap_err();
+        rustix::process::umask(umask);
+        let (mut second, _client) = pull(bind(builder()));
+        second.wait().unwrap();
+        assert_modes_of_folder(&scene.here("copy"));
+    });
+}
