@@ -31,6 +31,16 @@ pub fn list(parent: &Dir, place: &Place) -> BTreeSet<String> {
         .collect()
 }
 
+/// Shared locks on the drafts of `place`, which show them to be in use.
+pub fn lock_all(place: &Place) -> Vec<Locked> {
+    let Some(parent) = place.folder().ok().filter(|parent| has_only_local_locks(parent)) else {
+        return Vec::new();
+    };
+    let lock =
+        |hidden| Locked::shared(open_on_this_mount(&parent, hidden, OFlags::DIRECTORY | OFlags::NOFOLLOW)?);
+    list(&parent, place).into_iter().flat_map(lock).collect()
+}
+
 /// Returns whether its lock showed that nobody uses it, and it has gone.
 pub fn discard_if_idle(parent: &Dir, hidden: &str) -> bool {
     let folder = open_on_this_mount(parent, hidden, OFlags::DIRECTORY | OFlags::NOFOLLOW);

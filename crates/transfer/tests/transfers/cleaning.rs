@@ -1,9 +1,10 @@
 //! What [`Folder::clean`] keeps, and what it reports.
 
 use std::fs::File;
+use std::sync::mpsc::channel;
 use std::time::SystemTime;
 
-use crate::remote_file::RemoteFile;
+use crate::remote_file::{RemoteFile, Request};
 use crate::*;
 
 /// Whether each draft that it has reported has gone.
@@ -78,4 +79,42 @@ fn a_file_server_keeps_the_draft_of_a_folder_that_its_client_pulls() {
         assert_eq!(clean(&disk), [false]);
         drop(pull);
     });
+}
+
+#[test]
+fn a_folders_draft_is_kept_while_the_pull_that_will_resume_it_waits_for_its_sources_hashes() {
+    lanebreak_test_support::in_own_network(|| {
+        let (here, there) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let copy = leave_a_folders_draft(&there, here.path());
+        let ((tell, told), (release, released)) = (channel(), channel::<()>());
+        let hold_the_opening = move |request: Request<'_>| {
+            if matches!(request, Request::Open) {
+                _ = (tell.send(()), released.recv());
+            }
+            None
+        };
+        let Some(slow) = RemoteFile::mount_refusing(File::open(&there).unwrap(), hold_the_opening) else {
+            return;
+        };
+        let (server, client) = (serve(Folder::open(slow.path()).unwrap()), bind(builder()));
+        let mut pull = client.pull_folder(server.address(), "", copy);
+        told.recv().unwrap();
+        let verdicts = clean(&here);
+        drop(release);
+        pull.cancel();
+        pull.wait().unwrap_err();
+        assert_eq!(verdicts, [false]);
+        eventually("the draft can be removed", || clean(&here) == [true]);
+    });
+}
+
+/// Begins to pull a new folder from `there` to `here`, and gives up. Returns the path of the copy.
+pub fn leave_a_folders_draft(there: &TempDir, here: &Path) -> PathBuf {
+    std::fs::write(there.path().join("shard"), object(20 * MB, 1)).unwrap();
+    let (server, client) = (serve(folder(there)), bind(builder().link_gbps(0.02)));
+    let mut pull = client.pull_folder(server.address(), "", here.join("copy"));
+    eventually("it has begun", || pull.progress().done_bytes > 0);
+    pull.cancel();
+    pull.wait().unwrap_err();
+    here.join("copy")
 }
