@@ -17,8 +17,9 @@ const LOCAL: char = 'l';
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Writer {
     OtherHost,
-    /// It had this host's name under another boot. That may be another host of the same name.
-    EarlierBoot,
+    /// It had this host's name under another boot, which may be another host of the same name. Or it used an earlier mount of this
+    /// local file system, as a container does before its restart.
+    EarlierMount,
     /// It used this very mount, or this host's disk. On a network file system that may be a clone of this machine.
     ThisMount,
 }
@@ -53,8 +54,8 @@ pub(crate) fn writer_of(id: &str, own_id: &str) -> Option<Writer> {
     let is_this_boot = boot == own_boot && (!boot.is_empty() || host == own_host);
     (random.len() == 16).then_some(if mount == own_mount && (is_this_boot || mount == DISK) {
         Writer::ThisMount
-    } else if host == own_host && !is_this_boot {
-        Writer::EarlierBoot
+    } else if host == own_host && !is_this_boot || was_made_locally(id) && was_made_locally(own_id) {
+        Writer::EarlierMount
     } else {
         Writer::OtherHost
     })

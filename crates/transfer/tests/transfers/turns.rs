@@ -231,6 +231,21 @@ fn a_host_that_has_restarted_frees_its_turn_and_resumes() {
     assert_eq!((&*contents(there.path()), fs::read_dir(&there).unwrap().count()), ("new", 1));
 }
 
+/// A container has died with the turn. The next has another name, and its file system another device number.
+#[test]
+fn a_local_file_system_that_is_mounted_anew_has_its_turn_freed() {
+    let there = TempDir::new_in("/dev/shm").unwrap();
+    drop(written(&folder(&there), "a", b"new"));
+    let draft = drafts_in(there.path()).remove(0);
+    let id = draft.file_name().unwrap().to_str().unwrap();
+    let [_host, boot, _mount, random] = id.split('.').collect::<Vec<_>>()[..] else { panic!("{id}") };
+    let turn = draft.parent().unwrap().with_file_name("turn");
+    fs::rename(draft.parent().unwrap(), &turn).unwrap();
+    fs::rename(turn.join(id), turn.join(format!("earlier.{boot}.0.{random}"))).unwrap();
+    folder(&there).draft("a", 3).unwrap().commit().unwrap();
+    assert_eq!((&*contents(there.path()), fs::read_dir(&there).unwrap().count()), ("new", 1));
+}
+
 #[test]
 fn a_rename_that_fails_leaves_the_destination_as_it_was() {
     in_own_network(|| {
