@@ -14,7 +14,7 @@ use rustix::fs::{Mode, OFlags, fstatvfs, openat};
 
 use crate::common::descriptors::if_any;
 pub(crate) use crate::common::message::Ground;
-use crate::disk::locality::{FUSE, Mount, is_mounted, kind_of, mount_of, open_to_look};
+use crate::disk::locality::{FUSE, Mount, OVERLAY, is_mounted, kind_of, mount_of, open_to_look};
 use crate::disk::root::{Root, real_path};
 use crate::disk::source::hash_of;
 
@@ -22,7 +22,6 @@ pub(crate) const UNMOUNTED: &str =
     "a volume on its path is no longer mounted, or is another; if that is intended, start again";
 const EXT4: u32 = 0xef53;
 const TMPFS: u32 = 0x0102_1994;
-const OVERLAY: u32 = 0x794c_7630;
 
 impl Ground {
     /// Of the last folder on `path` that exists, and of any folders or files `within` that.

@@ -18,7 +18,7 @@ use lanebreak::fork::Unshared;
 use rustix::fs::{SealFlags, StatFs, fcntl_get_seals, fstatfs};
 
 use crate::common::message::Ticket;
-use crate::disk::locality::SMB;
+use crate::disk::locality::{OVERLAY, SMB};
 use crate::lock;
 
 /// A writer that has just finished may take a moment to close its file. A call to a server lasts for two seconds.
@@ -33,7 +33,6 @@ const MAX_KEPT: usize = 128;
 const REFUSE_WITHOUT_A_WRITER: [u32; 3] = [0x6969, SMB[0], SMB[1]];
 /// tmpfs, ramfs and hugetlbfs never write a page back, so a write through a map may move no time.
 const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
-const OVERLAY: u32 = 0x794c_7630;
 const FS_IOC_FIEMAP: u32 = 0xc020_660b;
 /// The watcher could also take this signal when it is sent to the whole process, so it is one that nothing sends.
 const SIGNAL: libc::c_int = libc::SIGSTKFLT;

@@ -17,6 +17,7 @@ const STATX_MNT_ID_UNIQUE: u32 = 0x4000;
 const EXT4_AND_XFS: [u32; 2] = [0xef53, 0x5846_5342];
 const NFS: u32 = 0x6969;
 pub(crate) const FUSE: u32 = 0x6573_5546;
+pub(crate) const OVERLAY: u32 = 0x794c_7630;
 pub(crate) const SMB: [u32; 2] = [0xff53_4d42, 0xfe53_4d42];
 
 pub(crate) fn kind_of(file: impl AsFd) -> Option<u32> {
@@ -121,6 +122,10 @@ pub(crate) fn open_with_flags(folder: &Dir, path: &Path, flags: OFlags) -> io::R
 
 pub(crate) fn is_on_fuse(file: impl AsFd) -> bool {
     !is_local(&file) && kind_of_mount(file).is_some_and(|kind| kind.starts_with("fuse"))
+}
+
+pub(crate) fn is_on_an_overlay(file: impl AsFd) -> bool {
+    kind_of(file) == Some(OVERLAY)
 }
 
 pub(crate) fn is_on_nfs(file: impl AsFd) -> bool {

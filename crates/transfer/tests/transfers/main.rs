@@ -16,6 +16,7 @@ mod maps;
 mod modes;
 mod moving;
 mod operators;
+mod overlays;
 mod patience;
 mod remote_file;
 mod replicas;
