@@ -54,14 +54,18 @@ pub fn discard_if_idle(parent: &Dir, hidden: &str) -> bool {
 pub fn discard(parent: &Dir, hidden: impl AsRef<Path>) -> bool {
     let (hidden, discarded) = (hidden.as_ref(), hidden.as_ref().join("discarded"));
     let is_gone = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
-    // It stops at a file that a twin has just removed.
-    let has_more = |_: &usize| {
-        parent.remove_dir_all(&discarded).is_err_and(is_gone) && parent.symlink_metadata(&discarded).is_ok()
-    };
-    for name in ["discarded", "folder", "new"] {
-        if parent.rename(hidden.join(name), parent, &discarded).is_ok() {
-            (0..=MAX_ENTRIES).take_while(has_more).for_each(drop);
-        }
+    for path in ["discarded", "folder", "new"].map(|name| hidden.join(name)) {
+        let path = match parent.rename(&path, parent, &discarded) {
+            Ok(()) => &discarded,
+            // It is in an overlay's lower layer, so no commit can rename it either.
+            Err(error) if error.kind() == io::ErrorKind::CrossesDevices => &path,
+            Err(_) => continue,
+        };
+        // It stops at a file that a twin has just removed.
+        let has_more = |_: &usize| {
+            parent.remove_dir_all(path).is_err_and(is_gone) && parent.symlink_metadata(path).is_ok()
+        };
+        (0..=MAX_ENTRIES).take_while(has_more).for_each(drop);
     }
     let _ = parent.remove_file(hidden.join(SHARED));
     parent.remove_dir(hidden).err().is_none_or(is_gone)

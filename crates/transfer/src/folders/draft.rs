@@ -29,6 +29,7 @@ use crate::common::descriptors::{is_shortage, patiently};
 use crate::common::error::TransferError;
 use crate::common::fence::Version;
 use crate::disk::commit::{Decision, start_again};
+use crate::disk::locality::is_on_an_overlay;
 use crate::disk::on_disk::{not_as_written, sync};
 use crate::disk::parallel::Stop;
 use crate::disk::place::{Place, is_same_folder};
@@ -292,6 +293,12 @@ impl Draft {
             }
             None => start_again(),
             Some(hidden) if error.kind() == io::ErrorKind::NotFound => hidden.gone(&self.parent, &self.place),
+            Some(hidden)
+                if error.kind() == io::ErrorKind::CrossesDevices && is_on_an_overlay(&self.parent) =>
+            {
+                self.if_still_ours(hidden, Hidden::set_aside);
+                start_again()
+            }
             Some(hidden) => hidden.older.again_if_room_is_made(&self.parent, &self.place, error),
         }
     }

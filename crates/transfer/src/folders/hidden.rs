@@ -215,10 +215,14 @@ impl Hidden {
     /// Has the next attempt make new files, and take from these the blocks that are right.
     pub fn set_aside(&self, parent: &Dir) {
         let aside = format!("{}{:016x}{SPOILT}", self.of_version, Ticket::random().0);
-        if parent
-            .rename(&self.name, parent, aside)
-            .is_err_and(|error| error.kind() != io::ErrorKind::NotFound)
-        {
+        let moved = parent.rename(&self.name, parent, &aside).or_else(|error| match error.kind() {
+            // An overlay renames no folder of a lower layer. A stray file also keeps the draft from being adopted.
+            io::ErrorKind::CrossesDevices => {
+                parent.create(format!("{}/{:016x}", self.path(), Ticket::random().0)).map(drop)
+            }
+            _ => Err(error),
+        });
+        if moved.is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
             self.discard(parent);
         }
     }

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 
 use lanebreak_test_support::in_own_network;
 
+use crate::cleaning::leave_a_folders_draft;
 use crate::rivals::with_a_mount;
 use crate::turns::{contents, with_an_old_file};
 use crate::*;
@@ -38,6 +39,28 @@ fn a_push_does_not_replace_a_later_file_of_the_old_ones_length_and_time() {
             fs::write(&later, "odd").and_then(|()| File::open(&later)?.set_modified(time)).unwrap();
             fs::rename(later, there.join("a")).unwrap();
             assert_eq!((draft.commit().is_ok(), &*contents(there)), (false, "odd"));
+        });
+    });
+}
+
+#[test]
+fn a_folders_draft_in_the_lower_layer_can_be_resumed_or_cleaned() {
+    in_own_network(|| {
+        let (image, there) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        leave_a_folders_draft(&there, image.path());
+        let names =
+            |folder: &Path| Vec::from_iter(fs::read_dir(folder).unwrap().map(|it| it.unwrap().file_name()));
+        over(image.path(), |here| {
+            let (server, client) = (serve(folder(&there)), bind(builder()));
+            let mut pull = client.pull_folder(server.address(), "", here.join("copy"));
+            pull.wait().unwrap();
+            assert!(fs::read(here.join("copy/shard")).unwrap() == object(20 * MB, 1));
+            assert_eq!(pull.progress().resumed_bytes, 20 * MB as u64, "the last attempt fetched it again");
+            assert_eq!(names(here), ["copy"]);
+        });
+        over(image.path(), |here| {
+            Folder::open(here).unwrap().clean(|_, has_gone| assert!(has_gone)).unwrap();
+            assert!(names(here).is_empty());
         });
     });
 }
