@@ -30,6 +30,6 @@ Each row ran on Linux 6.1 and NFS 4.2, with the export mounted twice on one mach
 The wrong guess was that a delegation guards only a file's bytes. The client also trusts the name, whatever it learns of the folder's times. A listing brings each name's file handle, and so replaces it.
 
 Only the listing's first batch is read, since it runs four times a second. By the kernel's code the last column therefore stays stale in a folder that cannot be listed, or that has many hundreds of names.
-So does a CRL of over 1 MiB that another program has read, since that is read again only when its attributes change. Neither was run.
+So does a CRL of over 1 MiB that another program has read, since that is read again only when its attributes change. Neither was run, and both are [open](../bugs/open/bug-an-export-that-is-mounted-twice-keeps-old-attributes.md).
 
 Reading only the end of a long file past the cache would save traffic for large CRLs. It was rejected, since it misses a key that is overwritten in the middle of a file.

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use lanebreak::{Endpoint, Key};
+use lanebreak_test_support::expect_failure;
 use lanebreak_transfer::{BuilderExt, EndpointExt, Folder, Source, Store, TransferError};
 use memmap2::MmapMut;
 use rustix::fs::OFlags;
@@ -60,6 +61,7 @@ fn main() {
     run("a patch that keeps the time is not replaced, and a link fails nothing", &|| patched_in_place(site));
     run("a late write to an overwritten draft changes nothing", &|| late_write(&site()));
     run("a file is pushed and pulled", &|| pushed_and_pulled(&site()));
+    run("a pull has the mode that another host has just given its file", &|| pulled_after_chmod(&site()));
     run("a members file that was missing is read anew", &|| followed::missing_members(&site()));
     run("a file that a client has just closed can be sent from its server", &|| just_closed(&site()));
 }
@@ -314,12 +316,6 @@ fn pushed_and_pulled(site: &Site) {
     let client = Endpoint::builder().keys(key).bind("127.0.0.1:0").unwrap();
     let sent = Vec::from_iter((0..200_000).map(|_| fastrand::u8(..)));
     fs::write(other.join("source"), &sent).unwrap();
-    let finish = |mut transfer: lanebreak_transfer::Transfer<()>| loop {
-        match transfer.wait() {
-            Err(TransferError::Silent { .. } | TransferError::Stalled { .. }) => transfer.resume(),
-            result => return result.unwrap(),
-        }
-    };
     finish(client.push(server.address(), "a", Source::file(other.join("source")).unwrap()));
     finish(client.pull_to_file(server.address(), "a", other.join("copy")));
     assert!(fs::read(site.truth.join("copy")).unwrap() == sent);
@@ -329,4 +325,44 @@ fn pushed_and_pulled(site: &Site) {
 fn just_closed(site: &Site) {
     fs::write(site.hosts[0].join("new"), "whole").unwrap();
     Source::file(site.truth.join("new")).unwrap();
+}
+
+fn finish(mut transfer: lanebreak_transfer::Transfer<()>) {
+    loop {
+        match transfer.wait() {
+            Err(TransferError::Silent { .. } | TransferError::Stalled { .. }) => transfer.resume(),
+            result => return result.unwrap(),
+        }
+    }
+}
+
+/// On NFS 4 a reader may get a delegation, which a change by the same machine does not end.
+fn pulled_after_chmod(site: &Site) {
+    let (key, [one, other]) = (Key::generate(), &site.hosts);
+    let mode_of = |path: PathBuf| path.metadata().unwrap().mode() & 0o777;
+    let path = site.truth.join("file");
+    fs::write(&path, "secret")
+        .and_then(|()| fs::set_permissions(&path, PermissionsExt::from_mode(0o644)))
+        .unwrap();
+    // It is kept open, so that the client keeps its delegation.
+    let _reader = File::open(other.join("file")).unwrap();
+    fs::set_permissions(one.join("file"), PermissionsExt::from_mode(0o600)).unwrap();
+    let server = Endpoint::builder()
+        .keys(key.clone())
+        .serve(Folder::open(other).unwrap())
+        .bind("127.0.0.1:0")
+        .unwrap();
+    let client = Endpoint::builder().keys(key).bind("127.0.0.1:0").unwrap();
+    finish(client.pull_to_file(server.address(), "file", site.truth.join("copy")));
+    let is_private = || assert!(mode_of(site.truth.join("copy")) == 0o600, "others may read the copy");
+    // The pull has asked the server for the file's attributes, so only a delegation can have kept the former ones.
+    if mode_of(other.join("file")) == 0o644 {
+        expect_failure(
+            "bug-an-export-that-is-mounted-twice-keeps-old-attributes",
+            "others may read",
+            is_private,
+        );
+    } else {
+        is_private();
+    }
 }

@@ -202,3 +202,21 @@ fn a_folder_that_this_host_has_seen_empty_is_pushed_with_what_another_host_has_s
         assert_eq!(fs::read(there.path().join("copy/rank0")).unwrap(), b"saved");
     });
 }
+
+/// The outer mount's daemon gets its listings from the inner mount's cache, as sshfs does from its own.
+#[test]
+fn a_folders_copy_has_a_file_that_a_daemons_own_cache_of_listings_lacks() {
+    in_own_network(|| {
+        let (there, here) = (with_an_old_file(), TempDir::new().unwrap());
+        let Some(inner) = RemoteFile::mount_keeping_listings(File::open(&there).unwrap()) else { return };
+        let outer = RemoteFile::mount(File::open(inner.path()).unwrap()).unwrap();
+        let (server, client) = (serve(Folder::open(outer.path()).unwrap()), bind(builder()));
+        let pull = |name| client.pull_folder(server.address(), "", here.path().join(name)).wait().map(drop);
+        pull("first").unwrap();
+        written(&folder(&there), "b", b"later").commit().unwrap();
+        let is_confirmed = pull("second").is_ok();
+        expect_failure("bug-a-daemons-cached-listing-hides-files-from-a-copy", "lacks a file", || {
+            assert!(!is_confirmed || here.path().join("second/b").exists(), "the copy lacks a file");
+        });
+    });
+}
