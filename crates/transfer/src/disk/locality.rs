@@ -124,10 +124,6 @@ pub(crate) fn is_on_fuse(file: impl AsFd) -> bool {
     !is_local(&file) && kind_of_mount(file).is_some_and(|kind| kind.starts_with("fuse"))
 }
 
-pub(crate) fn is_on_sshfs(file: impl AsFd) -> bool {
-    !is_local(&file) && kind_of_mount(file).is_some_and(|kind| kind == "fuse.sshfs")
-}
-
 pub(crate) fn is_on_an_overlay(file: impl AsFd) -> bool {
     kind_of(file) == Some(OVERLAY)
 }

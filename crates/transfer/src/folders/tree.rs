@@ -21,9 +21,7 @@ use crate::disk::file_times::unwritten_for;
 use crate::disk::folder::{has_keys, unless_a_key_file};
 use crate::disk::ground::Ground;
 use crate::disk::lease::Keeper;
-use crate::disk::locality::{
-    Mount, has_only_local_locks, is_mounted, is_on_sshfs, mount_of, open_to_look, open_to_read,
-};
+use crate::disk::locality::{Mount, has_only_local_locks, is_mounted, mount_of, open_to_look, open_to_read};
 use crate::disk::name_cache::{refresh_name, refresh_path};
 use crate::disk::page_cache::fresh_metadata;
 use crate::disk::recovery::may_have_taken_its_object;
@@ -34,9 +32,6 @@ use crate::disk::store::if_found;
 
 /// A folder that has changed more lately than this may be between two steps of a save, or of `rm -r`.
 pub const AT_REST_AFTER: Duration = Duration::from_secs(1);
-
-/// By default it keeps them for 20 whole seconds, in a cache that no reader can empty.
-const SSHFS_KEEPS_LISTINGS_FOR: Duration = Duration::from_secs(22);
 
 /// [`open_to_look`] or [`open_to_read`].
 pub type Opener = fn(&Dir, &Path) -> io::Result<File>;
@@ -136,9 +131,7 @@ impl Tree {
     /// What goes meanwhile is left out, and so is a server's key file. It fails as `NotFound` only if the whole folder has gone.
     pub fn dated_walk(&self) -> io::Result<Walk> {
         let (mut found, mut in_a_commit, mut folders) = (Vec::new(), Vec::new(), vec![String::new()]);
-        let at_rest_after =
-            if self.look("").is_ok_and(is_on_sshfs) { SSHFS_KEEPS_LISTINGS_FOR } else { AT_REST_AFTER };
-        let (mut unchanged_for, mut mounts) = (at_rest_after, BTreeMap::new());
+        let (mut unchanged_for, mut mounts) = (AT_REST_AFTER, BTreeMap::new());
         while let Some(folder) = folders.pop() {
             let shared = self.look(&folder).ok().filter(|it| !has_only_local_locks(it));
             // NFS lists a folder from its cache until it learns of a change, and with `nocto` an opening does not ask.
@@ -210,7 +203,7 @@ impl Tree {
         found.sort_by(|(one, _), (other, _)| one.path.cmp(&other.path));
         let (entries, (written_at, modes)): (_, (_, Vec<_>)) = found.into_iter().unzip();
         let modes = Modes::new(SourceMode::of(&self.look("")?.metadata()?, || self.open(""))?, modes);
-        let at_rest_at = Instant::now() + (at_rest_after - unchanged_for);
+        let at_rest_at = Instant::now() + (AT_REST_AFTER - unchanged_for);
         let within = Vec::from_iter(mounts.into_values());
         let ground = self.served.as_ref().map(|root| patiently(|| Ground::of(root, &self.path, &within)));
         Ok(Walk { entries, written_at, modes, at_rest_at, ground: ground.transpose()? })
