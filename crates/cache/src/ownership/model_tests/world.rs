@@ -55,6 +55,8 @@ struct Server {
     run: Run,
     ledger: Ledger,
     began: Duration,
+    /// The members that the last attestation called silent.
+    excused: Vec<Member>,
     values: [Option<Value>; KEY_COUNT],
 }
 
@@ -126,8 +128,13 @@ impl World {
             survey: Survey::new(origin),
             ..Client::default()
         };
-        let server =
-            Server { run: Run(0), ledger: Ledger::default(), began: Duration::ZERO, values: [None; _] };
+        let server = Server {
+            run: Run(0),
+            ledger: Ledger::default(),
+            began: Duration::ZERO,
+            excused: Vec::new(),
+            values: [None; _],
+        };
         let mut world = Self {
             now: LEASE,
             clients: (1..=clients).map(client).collect(),
@@ -150,7 +157,8 @@ impl World {
         let (run, Ledger { tenure, dates, .. }) = (Run(self.runs), self.servers[server].ledger.clone());
         let inherited = if self.has_files { (tenure, dates) } else { Default::default() };
         let ledger = Ledger::new(run, Stamp(self.now.as_nanos() as u64), inherited);
-        self.servers[server] = Server { run, ledger, began: self.now, values: [None; _] };
+        self.servers[server] =
+            Server { run, ledger, began: self.now, excused: Vec::new(), values: [None; _] };
     }
 
     pub fn restart_client(&mut self, client: usize) {
@@ -200,7 +208,10 @@ impl World {
 
     fn answer(&mut self, server: usize, query: Query, may_change: bool) -> Reply {
         let keys = &KEYS[usize::from(self.is_immutable)];
-        let Server { ledger, began, values, .. } = &mut self.servers[server];
+        let Server { ledger, began, values, excused, .. } = &mut self.servers[server];
+        if let Some(attestation) = &query.attestation {
+            excused.clone_from(&attestation.silent);
+        }
         for member in query.attestation.iter().flat_map(|it| it.silent.iter()) {
             let silent = ledger.tenure.view.seat_of(*member).and_then(|seat| seat.address);
             for (value, silent) in values.iter_mut().flatten().zip(silent.into_iter().cycle()) {
@@ -377,8 +388,9 @@ impl World {
         let listed = &ledger.tenure.view.listed;
         let guardians = std::array::from_fn(|other| {
             let Server { run, ledger, .. } = &self.servers[other];
+            let is_witness = |seat: &Seat| !self.servers[index].excused.contains(&seat.member);
             let is_member =
-                listed.iter().any(|seat| seat.address.is_some_and(|it| usize::from(it.port()) == other));
+                listed.iter().any(|seat| seat.address == Some(address_of(other)) && is_witness(seat));
             (is_member && ledger.tenure.view.listed == *listed).then_some(*run)
         });
         if !self.is_immutable {
