@@ -28,6 +28,10 @@ use crate::fork::PerProcess;
 const MAX_VERSIONS: usize = 256;
 /// A longer file is not searched for keys. This has room for some 3,000.
 const MAX_SEARCHED_BYTES: u64 = 256 << 10;
+/// So much of a file is read first.
+const START_BYTES: u64 = 2 << 10;
+/// A role and its key fit in this several times.
+const MAX_LINE_BYTES: usize = 512;
 /// A key is remembered by its voucher for this, which tells nothing of the key.
 const CLAIM: &[u8] = b"a key of this process";
 
@@ -114,15 +118,32 @@ pub fn holds_keys<F: Borrow<File>>(
     if !facts.is_file() || !(1..=MAX_SEARCHED_BYTES).contains(&facts.len()) {
         return Ok(false);
     }
-    let mut bytes = vec![0; facts.len() as usize];
-    let length = open()?.borrow().read_at(&mut bytes, 0)?;
-    let lines = bytes[..length].split(|byte| b"\n\r".contains(byte)).map(String::from_utf8_lossy);
-    let is_blank = |line: &str| {
-        let mut letters = line.chars().filter(|&letter| !letter.is_whitespace() && letter != '\u{feff}');
-        letters.next().is_none_or(|first| first == '#')
+    let file = open()?;
+    let lines_in = |limit: u64| {
+        let mut bytes = vec![0; facts.len().min(limit) as usize];
+        let length = file.borrow().read_at(&mut bytes, 0)?;
+        io::Result::Ok(lines_that_count(&bytes[..length]))
     };
-    let keys = lines.filter(|line| !is_blank(line)).map_while(|line| line.parse::<Keys>().ok());
+    // A source asks this of every small file at each look at its folder, and nearly all are ruled out by their start.
+    let begins_otherwise = match &lines_in(START_BYTES)?[..] {
+        [] => false,
+        [perhaps_cut] if perhaps_cut.len() < MAX_LINE_BYTES => false,
+        [first, ..] => first.parse::<Keys>().is_err(),
+    };
+    if begins_otherwise {
+        return Ok(false);
+    }
+    let keys = lines_in(MAX_SEARCHED_BYTES)?.into_iter().map_while(|line| line.parse::<Keys>().ok());
     Ok(keys.flat_map(|keys| keys.vouchers(CLAIM)).any(|voucher| held_keys().contains(&voucher)))
+}
+
+/// Those that are neither blank nor comments.
+fn lines_that_count(bytes: &[u8]) -> Vec<String> {
+    let counts = |line: &&str| {
+        let mut letters = line.chars().filter(|&letter| !letter.is_whitespace() && letter != '\u{feff}');
+        letters.next().is_some_and(|first| first != '#')
+    };
+    String::from_utf8_lossy(bytes).split(['\n', '\r']).filter(counts).map(String::from).collect()
 }
 
 /// Whether `file` is one from which this process has read keys, or has since taken the place of one.

@@ -115,6 +115,7 @@ fn a_copy_of_the_key_file_is_guarded_too_and_a_file_of_other_keys_is_not() {
     let (scene, other) = (Scene::new(), Key::generate().to_hex());
     let copies = [
         ("cluster.key.new", format!("\u{feff}# roles\r\n\r\nrouter {other}\r\nwriter {}\r\n", key_text())),
+        ("commented", format!("{}{}", "# a long preface\n".repeat(1_000), key_text())),
         ("half written", format!("{}\nrouter {}", key_text(), &other[..9])),
     ];
     copies.iter().for_each(|(name, text)| fs::write(scene.at(name), text).unwrap());
@@ -127,6 +128,26 @@ fn a_copy_of_the_key_file_is_guarded_too_and_a_file_of_other_keys_is_not() {
     }
     assert_eq!(fs::read_to_string(pulled.join("other.key")).unwrap(), other);
     assert_eq!(scene.client.pull(scene.server.address(), "other.key").wait().unwrap(), other);
+}
+
+/// A source asks this of each small file, at each look at its folder.
+#[test]
+fn only_the_start_of_a_file_that_is_no_key_file_is_searched_for_keys() {
+    let bytes_read = || {
+        let counts = fs::read_to_string("/proc/thread-self/io").ok()?;
+        counts.split_whitespace().nth(1)?.parse::<usize>().ok()
+    };
+    let here = TempDir::new().unwrap();
+    let path = here.path().join("small");
+    for contents in [object(200_000, 1).to_vec(), b"a line of text\n".repeat(10_000), vec![b'x'; 200_000]] {
+        fs::write(&path, contents).unwrap();
+        let Some(before) = bytes_read() else {
+            return lanebreak_test_support::skip("it needs the kernel's counts of reads");
+        };
+        assert!(!lanebreak::layers::holds_keys(&path.metadata().unwrap(), || fs::File::open(&path)).unwrap());
+        let read = bytes_read().unwrap() - before;
+        assert!(read < 10_000, "{read} bytes were read");
+    }
 }
 
 /// So it is at the last stage of a move to certificates, while other hosts still accept those keys.
