@@ -44,7 +44,7 @@ impl Folder {
         // The search passes over what it cannot list, which must not be the folder itself.
         top.entries()?;
         for_each_hidden(top, true, usize::MAX, |parent, path, hidden| {
-            remove_if_idle(parent, hidden);
+            remove_if_idle(parent, hidden, |name| name == RECORD || is_a_note(name));
             report(path.join(hidden), matches!(if_found(parent.symlink_metadata(hidden)), Ok(None)));
         });
         Ok(())
@@ -55,7 +55,8 @@ impl Folder {
 pub(crate) fn remove_idle_drafts(top: &Dir, is_deep: bool) -> bool {
     let mut has_removed = false;
     for_each_hidden(top, is_deep, MAX_NAMES, |parent, _, hidden| {
-        has_removed |= remove_if_idle(parent, hidden)
+        // A push's note takes no room, and its loss would let that push undo a later one.
+        has_removed |= remove_if_idle(parent, hidden, |name| name == RECORD)
     });
     has_removed
 }
@@ -82,17 +83,18 @@ fn for_each_hidden(top: &Dir, is_deep: bool, max_names: usize, mut visit: impl F
     }
 }
 
-fn remove_if_idle(parent: &Dir, hidden: &str) -> bool {
+/// The names that `is_a_record` picks go too, if nothing else is left.
+fn remove_if_idle(parent: &Dir, hidden: &str, is_a_record: fn(&str) -> bool) -> bool {
     let is_a_folders_draft = hidden[DRAFT_PREFIX.len()..].contains('-');
     if is_a_folders_draft {
         discard_if_idle(parent, hidden)
     } else {
-        remove_idle_files(parent, hidden.as_ref())
+        remove_idle_files(parent, hidden.as_ref(), is_a_record)
     }
 }
 
 /// It leaves all that belongs to a commit.
-fn remove_idle_files(folder: &Dir, hidden: &Path) -> bool {
+fn remove_idle_files(folder: &Dir, hidden: &Path, is_a_record: fn(&str) -> bool) -> bool {
     let remove = |id: &String| -> io::Result<bool> {
         let (own, draft) = (hidden.join(id), hidden.join(id).join(id));
         let file = Locked::shared(open_on_this_mount(folder, &draft, OFlags::NOFOLLOW)?)?;
@@ -114,7 +116,6 @@ fn remove_idle_files(folder: &Dir, hidden: &Path) -> bool {
     };
     let has_removed =
         names().filter(|id| writer_of(id, id).is_some() && remove(id).unwrap_or(false)).count() > 0;
-    let is_a_record = |name: &String| name == RECORD || is_a_note(name);
     let has_only_records = names().all(|name| is_a_record(&name))
         && names().filter(|name| is_a_record(name) && folder.remove_file(hidden.join(name)).is_ok()).count()
             > 0;

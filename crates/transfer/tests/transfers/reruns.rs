@@ -1,6 +1,7 @@
 //! A command that is run again, after its push has failed.
 
 use std::fs;
+use std::process::Command;
 
 use crate::*;
 
@@ -11,9 +12,13 @@ struct Scene {
 }
 
 impl Scene {
-    /// A push of the file `earlier` has begun, and has been given up.
     fn new() -> Self {
-        let (here, there) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        Self::in_folder(TempDir::new().unwrap())
+    }
+
+    /// A push of the file `earlier` has begun, and has been given up.
+    fn in_folder(there: TempDir) -> Self {
+        let here = TempDir::new().unwrap();
         fs::write(here.path().join("earlier"), object(20 * MB, 1)).unwrap();
         let scene = Self { server: serve(folder(&there)), here, there };
         let mut push = bind(builder().link_gbps(0.01)).push(scene.server.address(), "latest", scene.source());
@@ -97,6 +102,23 @@ fn a_push_that_is_taken_up_succeeds_if_the_object_has_its_bytes() {
     scene.server.replace_store(folder(&scene.there));
     scene.run_again().unwrap();
     assert!(scene.holds_only(&object(20 * MB, 1)));
+}
+
+#[test]
+fn a_push_keeps_its_place_though_another_has_needed_the_room_of_idle_drafts() {
+    lanebreak_test_support::in_own_network(|| {
+        let there = TempDir::new().unwrap();
+        let sh = |line| Command::new("sh").args(["-c", line, "sh"]).arg(there.path()).status().unwrap();
+        if !sh("mount -t tmpfs -o size=24m tmpfs $1").success() {
+            return lanebreak_test_support::skip("it needs to mount");
+        }
+        let (scene, client) = (Scene::in_folder(TempDir::new_in(&there).unwrap()), bind(builder()));
+        client.push(scene.server.address(), "latest", "later").wait().unwrap();
+        client.push(scene.server.address(), "too large", object(32 * MB, 2)).wait().unwrap_err();
+        let result = scene.run_again();
+        sh("umount --lazy $1");
+        assert!(matches!(result, Err(TransferError::Superseded)), "{result:?}");
+    });
 }
 
 #[test]
