@@ -38,6 +38,8 @@ The rule was worked out first, and the model written with the code. With any one
 
 ## What no rule can tell
 
+The cases that fail are [a limit](../bugs/open/bug-a-pull-fails-if-its-pinned-version-looks-half-done.md). The model has no links and no times that are set by hand, and with those [the rule errs both ways](../bugs/open/bug-a-later-change-hides-a-folders-last-step.md).
+
 | These look alike | The pull |
 |---|---|
 | A save that ends by deleting older shards, and the pruning of an older file | Fails as `Changed`. So a pinned version does not outlast every removal of files, and an error is preferred to a mix |

@@ -25,19 +25,22 @@ pub struct Dates {
     pub was_an_arrival: bool,
     /// For each entry, when it is known to have come or been written, and whether it is a folder.
     pub arrivals: Vec<(SystemTime, bool)>,
+    /// For each entry that is a file, its time of writing. A new link or a copy makes an old file arrive, but keeps this.
+    pub writes: Vec<Option<SystemTime>>,
 }
 
 impl Dates {
     pub fn read(top: &File, entries: &[Entry]) -> io::Result<Self> {
         // A folder is listed before what it holds.
         let mut folders = HashMap::from([("", top.metadata()?.modified()?)]);
-        let mut arrivals = Vec::new();
+        let (mut arrivals, mut writes) = (Vec::new(), Vec::new());
         for Entry { path, bytes } in entries {
             let (facts, parent) = (facts_of(top, path)?, path.rsplit_once('/').unwrap_or_default().0);
             // A time that is ahead of the last change was set by hand.
             let written_at = facts.modified().ok().filter(|&at| !facts.is_dir() && at <= changed_at(&facts));
             let arrived_at = named_at(&facts, folders.get(parent)).max(written_at.unwrap_or(UNIX_EPOCH));
             arrivals.push((arrived_at, bytes.is_none()));
+            writes.push(written_at.filter(|_| bytes.is_some()));
             if facts.is_dir() {
                 folders.insert(path, facts.modified()?);
             }
@@ -51,7 +54,7 @@ impl Dates {
             came_at.is_ok_and(|at| at + CLOCK_TICK >= names_changed_at)
         };
         let was_an_arrival = folder.entries()?.flatten().any(has_come_then);
-        Ok(Self { names_changed_at, was_an_arrival, arrivals })
+        Ok(Self { names_changed_at, was_an_arrival, arrivals, writes })
     }
 
     /// `gone` says for each entry whether it has been removed since the version was pinned.
@@ -68,13 +71,19 @@ impl Dates {
 
     /// Whether a file has gone and a newer one has stayed, as when a save ends by deleting the shards of the one before it.
     fn may_have_ended_a_save(&self, gone: &[bool]) -> bool {
-        let files = || self.arrivals.iter().zip(gone).filter(|((_, is_a_folder), _)| !is_a_folder);
-        let times = |have_gone| files().filter(move |(_, gone)| **gone == have_gone).map(|((at, _), _)| *at);
-        times(true)
-            .min()
-            .zip(times(false).max())
-            .is_some_and(|(removed, kept)| removed + AT_REST_AFTER < kept)
+        let arrivals =
+            Vec::from_iter(self.arrivals.iter().map(|&(at, is_a_folder)| (!is_a_folder).then_some(at)));
+        has_outlived_an_older_file(&arrivals, gone) || has_outlived_an_older_file(&self.writes, gone)
     }
+}
+
+fn has_outlived_an_older_file(times: &[Option<SystemTime>], gone: &[bool]) -> bool {
+    let of_those =
+        |have_gone| times.iter().zip(gone).filter_map(move |(at, &gone)| at.filter(|_| gone == have_gone));
+    of_those(true)
+        .min()
+        .zip(of_those(false).max())
+        .is_some_and(|(removed, kept)| removed + AT_REST_AFTER < kept)
 }
 
 /// The entry's own facts, though it be a link.

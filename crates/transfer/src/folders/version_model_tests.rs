@@ -121,6 +121,7 @@ impl Scene {
             names_changed_at: self.time_of(last),
             was_an_arrival: matches!(self.steps[last], Add(_)),
             arrivals: self.version().into_iter().map(arrival).collect(),
+            writes: self.version().into_iter().map(|file| Some(arrival(file).0)).collect(),
         }
     }
 

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 
 use lanebreak::{Bytes, Handler, Keys, Request};
+use lanebreak_test_support::expect_failure;
 use lanebreak_transfer::FolderOptions;
 
 use super::*;
@@ -198,4 +199,19 @@ fn a_puller_does_not_finish_without_its_source_unless_a_peer_was_listening_to_th
     pull.resume();
     finish(pull).unwrap();
     assert!(client.has("copy", &contents(&scene.source.path("model"))));
+}
+
+/// To the puller this is just as if it had been cut off, and its source had warned of a new file.
+#[test]
+fn a_puller_finishes_an_unchanged_folder_though_its_peer_was_paused_as_the_source_died() {
+    let (client, scene) = (Host::client(), Scene::new(builder, Duration::ZERO));
+    *scene.peers_news.lock().unwrap() = (0, false, HAS_LOST_CONTACT);
+    let pull = client.pull(&scene.source, "model", "copy");
+    scene.wait_until_the_peer_is_asked();
+    scene.source.endpoint.close();
+    scene.peer_gives.store(true, SeqCst);
+    let result = finish(pull);
+    expect_failure("bug-pullers-wait-for-a-source-whose-death-nobody-saw", "Silent", || {
+        assert!(result.is_ok(), "{result:?}");
+    });
 }

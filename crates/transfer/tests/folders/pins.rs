@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::FileExt;
 
-use lanebreak_test_support::{in_own_network, in_own_process};
+use lanebreak_test_support::{expect_failure, in_own_network, in_own_process};
 use lanebreak_transfer::{FolderId, FolderOptions};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -91,6 +91,55 @@ fn a_mix_of_two_saves_is_not_delivered_if_the_older_one_is_then_deleted() {
     let save_over = "sleep 1.1 && echo new > model/new-shard";
     assert!(!is_delivered(save_over, &[], "rm model/shard-*"));
     assert!(!is_delivered(save_over, &[], "rm model/shard-* && mv model final"));
+}
+
+#[test]
+fn a_mix_of_two_saves_is_not_delivered_though_the_older_one_has_just_been_linked_or_copied() {
+    for backup in ["cp -al model backup", "mv model backup && cp -a backup model"] {
+        let save_over = format!("sleep 1.1 && {backup} && echo new > model/new-shard");
+        assert!(!is_delivered(&save_over, &[], "rm model/shard-*"), "{backup}");
+    }
+}
+
+/// The same steps make [a mix](a_mix_of_two_saves_is_not_delivered_if_the_older_one_is_then_deleted), or
+/// [remains](what_a_removal_has_left_is_not_delivered_if_the_removal_goes_on).
+#[test]
+fn a_whole_version_that_looks_like_a_step_of_a_save_or_a_removal_outlasts_its_files() {
+    for (before, during) in [
+        ("sleep 1.1 && echo last > model/shard-4", "rm model/shard-0"),
+        ("touch model/lock && sleep 0.1 && rm model/lock", "rm -r model"),
+    ] {
+        let was_delivered = is_delivered(before, &[], during);
+        expect_failure("bug-a-pull-fails-if-its-pinned-version-looks-half-done", "lost its pins", || {
+            assert!(was_delivered, "it lost its pins: {before}");
+        });
+    }
+}
+
+#[test]
+fn a_whole_version_outlasts_its_folder_after_new_links_and_changes_to_excluded_files() {
+    for before in [
+        "echo new > model/tmp && sleep 0.1 && mv model/tmp model/index && sleep 0.1 && cp -al model best",
+        "sleep 1.1 && touch model/eval.log",
+    ] {
+        let was_delivered = is_delivered(before, &["*.log"], "rm -r model");
+        expect_failure("bug-a-later-change-hides-a-folders-last-step", "lost its pins", || {
+            assert!(was_delivered, "it lost its pins: {before}");
+        });
+    }
+}
+
+#[test]
+fn remains_are_not_delivered_though_their_times_do_not_show_the_first_removal() {
+    for before in [
+        "ln model/shard-3 model/best && sleep 0.1 && rm model/best",
+        "sleep 0.1 && rm model/shard-0 && touch -r model/shard-1 model",
+    ] {
+        let was_delivered = is_delivered(before, &[], "rm model/shard-3");
+        expect_failure("bug-a-later-change-hides-a-folders-last-step", "remains", || {
+            assert!(!was_delivered, "remains were delivered: {before}");
+        });
+    }
 }
 
 #[test]
