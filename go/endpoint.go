@@ -1,7 +1,8 @@
 // Package lanebreak is an RPC transport over UDP in which short calls stay fast while large ones flood the same hosts.
 //
-// An [Endpoint] both calls and serves. Every call ends within two seconds, runs at most once, and delivers its messages
-// whole or not at all. An [Error] says whether the handler ran. The package stands on Lanebreak's C library, which
+// An [Endpoint] both calls and serves. Every call ends within two seconds, and delivers its messages whole or not at
+// all. It runs at most once, unless you give it a backup or declare its method idempotent.
+// An [Error] says whether the handler ran. The package stands on Lanebreak's C library, which
 // pkg-config must be able to find: see docs/go.md.
 package lanebreak
 

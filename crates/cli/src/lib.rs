@@ -81,7 +81,7 @@ pub fn start<C: clap::Subcommand>() -> C {
 
 /// Likewise, from a command `line` that begins with the program's name.
 pub fn start_with<C: clap::Subcommand>(line: impl IntoIterator<Item = OsString>) -> C {
-    /// An RPC transport in which short calls do not notice an incast, and the tools that show it.
+    /// An RPC transport in which short calls pass large transfers, and the tools that show it.
     #[derive(Parser)]
     #[command(name = "lanebreak", version)]
     struct CommandLine<C: clap::Subcommand> {

@@ -33,7 +33,7 @@ pub struct NetworkArguments {
     /// Let calls fail where UDP is blocked, and never send them by TCP [env: LANEBREAK_TCP_FALLBACK=false]
     #[arg(long)]
     no_tcp_fallback: bool,
-    /// Use no key: anyone who can reach the port can call, and anyone on the path can read
+    /// Use no key: anyone who can reach the port can call, and anyone on the path can read and forge
     #[arg(long, visible_alias = "without-keys")]
     no_key: bool,
     /// Use the certificate in this PEM file, and not keys. It also listens on TCP then [env: LANEBREAK_CERTIFICATE]

@@ -19,7 +19,7 @@ pub struct Arguments {
     /// Refuse copies into the folder
     #[arg(long)]
     read_only: bool,
-    /// The memory for pieces in flight. The process may take four times as much
+    /// The memory for pieces in flight. The process may take four times as much, plus 112 MiB and folders' manifests
     #[arg(long, value_name = "SIZE", default_value = "2GiB")]
     memory: ByteSize,
     #[command(flatten)]

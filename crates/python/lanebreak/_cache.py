@@ -20,7 +20,7 @@ class Cache:
     """Spreads keys over `servers`, each `HOST:PORT`. All clients must spell them alike, in any order.
     A name must stand for one host: one with several IPv4 or several IPv6 addresses raises `SetupError`.
     `servers` may be a `Service`. A key that moves to another server loses its value, and never finds an older one.
-    Its values then last only while some client of the cache runs, with no break of a second.
+    Ordinary values then last only while some client of the cache runs, with no break of a second.
 
     Every method takes a batch and gives a result for each key. A key that fails is a miss, or is not stored, and the
     reason goes to the logger `lanebreak`. Any number of threads may share it.

@@ -356,8 +356,8 @@ impl Endpoint {
         self.inner.lanes.health.is_withheld.store(!is_ready, Relaxed);
     }
 
-    /// Answers new requests "not executed" from now on. It ends 50 ms after the last answer to a request that had
-    /// begun, in case that answer is lost and asked for again. It waits up to two seconds for the handlers of one-way
+    /// Answers new requests "not executed" from now on. It ends once each request that had begun has had its
+    /// answer acknowledged, or has passed its deadline. It waits up to two seconds for the handlers of one-way
     /// messages, and not at all for this endpoint's own calls. An inline handler may begin it, but must not wait for it.
     pub fn drain(&self) -> Step<()> {
         let (lanes, slot) = (&self.inner.lanes, Slot::until(Time::NEVER));

@@ -124,7 +124,7 @@ impl Service {
 
     /// A service of the members that a file lists, one on a line, as for [`new`](Self::new). `#` begins a comment.
     ///
-    /// A change counts within a second. The last known members stay while the file is missing, empty or unusable.
+    /// A change counts within 0.5 s. The last known members stay while the file is missing, empty or unusable.
     pub fn file(path: impl AsRef<Path>) -> Result<Self, ServiceError> {
         let service = Self::start(Some(format!("file:{}", path.as_ref().display())))?;
         file::follow(&service, path.as_ref())?;
