@@ -4,7 +4,7 @@ Found as: an independent review, mixed-2, fleet-4 and second-5; an independent r
 
 Kind: Waits of over 500 ms, and queues
 
-Users see: If one host of a hedged call is dead and the other's handler returns an error, the call ends with that error only at its deadline, or in `lbgrpc` after 10 s. With `fail_fast`, that stops once the dead host is suspect.
+Users see: If one host of a hedged call is dead and the other's handler returns an error, the call ends with that error only at its deadline, or in `lbgrpc` after 10 s. That stops once the dead host is suspect, unless the caller waits for suspects.
 An `lbgrpc` call with no deadline so waits for as long as its backup's handler is stuck (relays-8). A bound on that wait was built and taken out, since a slow backup's success must win.
 
 ## How it showed
