@@ -8,6 +8,7 @@ Each showed in a long run, and none has been traced to a cause. When one is repr
 | One response stalled for 624 ms as a hop began to drop packets with ECN. Seen once | [An earlier audit](audit-of-wire-version-3.md) | |
 | Two calls of one step expired after 0.19 s of their 1.9. Seen once | [The same audit](audit-of-wire-version-3.md) | |
 | While a caller pushed shards, its steps' P99 was now and then five times the previous release's | [Three versions in turn](three-versions-in-turn.md) | |
-| 177 calls were shed as *overloaded* in the last second of a one-way cut of their caller | The same audit | |
+| 177 calls were shed as *overloaded* in the last second of a one-way cut of their caller | [The audit of version 0.2](the-audit-of-version-0.2.md#what-was-broken) | |
 | Streams whose own endpoint closed now and then ended `SessionLost`, or a bare "unknown". It did not repeat alone | An independent review of version 0.2 | |
 | On 256 overloaded VMs, calls ended late, calls between healthy hosts failed, and one push of 256 gave up on a live server | [256 machines](256-machines.md) | [An overloaded mesh takes calls faster than it ends them](../bugs/open/bug-an-overloaded-mesh-never-shuts-its-door.md) |
+| With `silence=3`, two pauses of a server of 2.8 s, 0.1 s apart, ended a stream in 3 trials of 12. It could not be forced | [A review of the fixes to streams](a-review-of-the-fixes-to-streams-and-connectors.md) | |

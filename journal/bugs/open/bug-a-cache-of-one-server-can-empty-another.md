@@ -2,7 +2,7 @@
 
 Found as: a developer's reading of the fix for last-1
 
-Kind: Restarts, failover and the rest
+Kind: Lost data
 
 Users see: Two caches share a key. A server of the first restarts at an address that the second still lists as its only server. If the second cache's client calls it first, the first cache loses the ordinary values on all its servers.
 

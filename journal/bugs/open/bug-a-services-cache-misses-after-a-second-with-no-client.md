@@ -2,7 +2,7 @@
 
 Found as: the price of [never giving an old value under a service](../fixed/bug-caches-that-never-meet-keep-each-others-old-values.md), and tenants-6
 
-Kind: Restarts, failover and the rest
+Kind: Lost data
 
 Users see: If every client of a cache is closed or paused for a second, clients of a `Service` miss the ordinary values from before. Clients with a fixed list still find them. If the members change while the only open clients may just look up, new clients miss until the next store, or for good if a member was added and then any left.
 

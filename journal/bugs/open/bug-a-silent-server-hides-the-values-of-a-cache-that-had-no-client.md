@@ -2,7 +2,7 @@
 
 Found as: the price of the fixes for [cache-1](../fixed/bug-a-cache-member-that-returned-had-old-values.md) and [kv-4](../fixed/bug-old-values-came-back-under-a-list-of-addresses.md)
 
-Kind: Restarts, failover and the rest
+Kind: Lost data
 
 Users see: A cache has a fixed list, and for a second every client is closed or paused. If a server falls silent in that time, the others' older ordinary values miss until it answers. They are lost if it restarts without its file in `/dev/shm`, as in a new container, or if a list of names drops it first. New values and immutable ones are not affected.
 
