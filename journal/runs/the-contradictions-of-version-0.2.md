@@ -29,7 +29,7 @@ These verdicts come from reading today's guides, the journal's entries and, for 
 | D17 | "Every known way to lose data" | **Not settled** | [One cache that empties another](../bugs/open/bug-a-cache-of-one-server-can-empty-another.md), and [values beside a silent server](../bugs/open/bug-a-silent-server-hides-the-values-of-a-cache-that-had-no-client.md), are open bugs, but still of the kind "the rest" |
 | D18 | Late ends | Open | [After a pause](../bugs/open/bug-overdue-calls-end-slowly-after-a-pause.md), and [in an overloaded mesh](../bugs/open/bug-an-overloaded-mesh-never-shuts-its-door.md) |
 | D19 | Moves over TCP | **Not settled** | Silent breaks are [mended](../bugs/fixed/bug-a-connection-that-broke-beyond-a-proxy-was-kept.md). A hop that drops large segments still stalls a connection, and a change of carrier can stop a message for a second. The guide says both, and no open bug lists either |
-| D20 | P28 | Open | [With certificates](../bugs/open/bug-a-restart-under-many-certified-callers-fails-calls-for-seconds.md), and [with many callers](../bugs/open/bug-a-server-with-many-callers-returns-slowly-from-a-pause.md), though that entry is of a pause |
+| D20 | P28 | **Not settled** | The case with certificates is [an open bug](../bugs/open/bug-a-restart-under-many-certified-callers-fails-calls-for-seconds.md). The 1,989 ms after a kill among 19,200 callers has none: [the nearest](../bugs/open/bug-a-server-with-many-callers-returns-slowly-from-a-pause.md) is of a pause |
 | D21 | P35 and P163 | Open | A call into a buffer is [mended](../bugs/fixed/bug-a-call-into-a-buffer-stayed-with-a-dead-member.md). [A backup that may be new](../bugs/open/bug-a-servers-other-address-does-not-save-a-hedged-call.md) is not |
 | D22 | P82 and P86 | Open | [The bug](../bugs/open/bug-a-frozen-worker-among-busy-ones-is-found-late.md) |
 | D23 | P25 | Open | [The bug](../bugs/open/bug-a-step-can-be-shed-in-part.md), which also records the steps with no stopped peer, and [hedged calls](../bugs/open/bug-a-shed-step-runs-its-hedged-calls.md) |
@@ -37,7 +37,7 @@ These verdicts come from reading today's guides, the journal's entries and, for 
 | D25 | Q58 | Open | [The bug](../bugs/open/bug-a-decorated-generator-takes-both-kinds-of-request.md) |
 | D26 | Q82 | **Not settled** | A name that stays missing after a host's death is [an open bug](../bugs/open/bug-pulls-fail-after-a-host-dies-within-a-rename.md). One that is briefly missing is only in the guide |
 | D27 | P113 and P182 | Open | [The bug](../bugs/open/bug-an-emptied-key-file-leaves-its-keys-working.md) |
-| D28 | P104 and P108 | **Not settled** | P108 is about UDP, as the list now says, and the README says "every message". P104 and the first guide still say "every packet", though the handshake and the echo, which carry no message, are not encrypted |
+| D28 | P104 and P108 | **Not settled** | P108 is about UDP, as the list now says, and the README and the first guide say "every message". P104 still says "every packet", though the handshake and the echo, which carry no message, are not encrypted |
 | D29 | Bounds on memory | **Not settled** | `serve --help` is corrected. P114 still lacks the 1 MiB for each partition and thread and TCP's 128 MiB, and P118 the manifests. No open bug lists them |
 | D30 | P124 and P137 | Text | They are about UDP, as the list now says. The Dockerfile names the TCP port in a comment, and does not expose it |
 | D31 | Bytes without a grant | Text | The guide to scale names the lease |
