@@ -2,6 +2,17 @@
 
 An entry that was *overtaken* describes a mechanism that has since been replaced.
 
+## Since 0e476101
+
+- [A cache's past is a set of dated facts](a-caches-past-is-dated-facts.md)
+- [A chain is judged up to the highest listed CA, and OpenSSL checks the verdicts](a-chain-is-judged-to-its-top.md)
+- [A loan has one owner](a-loan-has-one-owner.md)
+- [A pass has a budget of looks](a-pass-has-a-budget-of-looks.md)
+- [The rule for one whole version](one-whole-version.md)
+- [Only the server can vouch for a TCP connection](only-the-server-vouches-for-a-connection.md)
+- [One way past the caches of NFS](reading-afresh.md)
+- [Who owns a stream's end, its turns and its pauses](who-owns-a-streams-end-turns-and-pauses.md)
+
 ## Since bcfcbf23
 
 - [A pass finishes what it starts](a-pass-finishes-what-it-starts.md)
@@ -188,7 +199,7 @@ An entry that was *overtaken* describes a mechanism that has since been replaced
 | [The cache's calls](cache-calls.md) | Tickets, several endpoints, and cold memory | |
 | [The layers use the public API](layers-on-the-public-api.md) | What they need of the core, and how each knows that a peer lives | |
 | [A cache agrees on epochs](a-cache-agrees-on-epochs.md) | A key that moves back must not find its old value | [a cache believes only its witnesses](a-cache-believes-only-its-witnesses.md) |
-| [A cache believes only its witnesses](a-cache-believes-only-its-witnesses.md) | When a server may still believe what it holds, and what no rule can cure | |
+| [A cache believes only its witnesses](a-cache-believes-only-its-witnesses.md) | When a server may still believe what it holds, and what no rule can cure | [a cache's past is a set of dated facts](a-caches-past-is-dated-facts.md) |
 | [Moving KV between vLLM's engines](kv-for-vllm.md) | The connector between prefill and decode engines | |
 
 ## Python
