@@ -26,7 +26,7 @@ These verdicts come from reading today's guides, the journal's entries and, for 
 | D14 | Whole and Once need "nothing" | Open | Among others, [a response that is unlocked](../bugs/open/bug-a-response-that-is-unlocked-before-its-return-can-change.md), and [copies of a snapshot](../bugs/open/bug-each-copy-of-a-snapshot-can-run-a-call.md) |
 | D15 | Immutable keys and `clear` | Open | [The bug](../bugs/open/bug-an-immutable-value-outlives-a-clear-that-no-server-recalls.md) |
 | D16 | P69 | Open | The loss in a restart beside a silent server is [mended](../bugs/fixed/bug-a-cache-server-was-emptied-when-a-silent-one-returned.md). That after [a second with no client](../bugs/open/bug-a-services-cache-misses-after-a-second-with-no-client.md) is not |
-| D17 | "Every known way to lose data" | **Not settled** | [One cache that empties another](../bugs/open/bug-a-cache-of-one-server-can-empty-another.md), and [values beside a silent server](../bugs/open/bug-a-silent-server-hides-the-values-of-a-cache-that-had-no-client.md), are open bugs, but still of the kind "the rest" |
+| D17 | "Every known way to lose data" | Open | [One cache that empties another](../bugs/open/bug-a-cache-of-one-server-can-empty-another.md), and [values beside a silent server](../bugs/open/bug-a-silent-server-hides-the-values-of-a-cache-that-had-no-client.md), now count as lost data, and the README names both |
 | D18 | Late ends | Open | [After a pause](../bugs/open/bug-overdue-calls-end-slowly-after-a-pause.md), and [in an overloaded mesh](../bugs/open/bug-an-overloaded-mesh-never-shuts-its-door.md) |
 | D19 | Moves over TCP | **Not settled** | Silent breaks are [mended](../bugs/fixed/bug-a-connection-that-broke-beyond-a-proxy-was-kept.md). A hop that drops large segments still stalls a connection, and a change of carrier can stop a message for a second. The guide says both, and no open bug lists either |
 | D20 | P28 | **Not settled** | The case with certificates is [an open bug](../bugs/open/bug-a-restart-under-many-certified-callers-fails-calls-for-seconds.md). The 1,989 ms after a kill among 19,200 callers has none: [the nearest](../bugs/open/bug-a-server-with-many-callers-returns-slowly-from-a-pause.md) is of a pause |
