@@ -17,7 +17,7 @@ These verdicts come from reading today's guides, the journal's entries and, for 
 | D5 | A second handler | Text | [The changelog](../bugs/fixed/bug-the-changelog-called-a-replaced-handler-an-error.md) |
 | D6 | The end of `drain` | Text | Its comment now says that it waits for acknowledgements |
 | D7 | `time_left` | Open | [The bug](../bugs/open/bug-a-handler-was-told-of-more-time-than-it-had.md). The header and the stub keep their promise |
-| D8 | Sockets and peers | Text | Descriptors grow only for peers on TCP, which a server takes with `tcp` or a certificate. The guides and the list say so |
+| D8 | Sockets and peers | **Not settled** | Descriptors grow only for peers on TCP, which a server takes with `tcp` or a certificate. The guides say so. P116 is unchanged, since a certificate turns TCP on unasked |
 | D9 | "No line may be weakened" | **Not settled** | P202, P221 and Q96 keep the narrower words of 0.2.0, as the changelog says. No open bug stands for what they lost |
 | D10 | Limits apart from bugs | **Not settled** | Each limit has an open entry and an expected failure, and a serious bug can now be listed as a bug. But the known issues still call some breaches limits |
 | D11 | "Each known case has a test" | **Not settled** | Seven of the 14 [faults that have no test](faults-that-have-no-test.md) are left. The guide now names that list |
@@ -37,12 +37,12 @@ These verdicts come from reading today's guides, the journal's entries and, for 
 | D25 | Q58 | Open | [The bug](../bugs/open/bug-a-decorated-generator-takes-both-kinds-of-request.md) |
 | D26 | Q82 | **Not settled** | A name that stays missing after a host's death is [an open bug](../bugs/open/bug-pulls-fail-after-a-host-dies-within-a-rename.md). One that is briefly missing is only in the guide |
 | D27 | P113 and P182 | Open | [The bug](../bugs/open/bug-an-emptied-key-file-leaves-its-keys-working.md) |
-| D28 | P104 and P108 | **Not settled** | P108 is about UDP, as the list now says, and the README and the first guide say "every message". P104 still says "every packet", though the handshake and the echo, which carry no message, are not encrypted |
+| D28 | P104 and P108 | **Not settled** | P108 holds only by UDP. The README and the first guide say "every message". P104 still says "every packet", though the handshake and the echo, which carry no message, are not encrypted |
 | D29 | Bounds on memory | **Not settled** | `serve --help` is corrected. P114 still lacks the 1 MiB for each partition and thread and TCP's 128 MiB, and P118 the manifests. No open bug lists them |
-| D30 | P124 and P137 | Text | They are about UDP, as the list now says. The Dockerfile names the TCP port in a comment, and does not expose it |
+| D30 | P124 and P137 | **Not settled** | They hold only by UDP, and a certificate turns TCP on unasked. The Dockerfile names the TCP port in a comment, and does not expose it |
 | D31 | Bytes without a grant | Text | The guide to scale names the lease |
 | D32 | Which messages are copied | Text | The table alone says it now. The case of a shared buffer is [an open bug](../bugs/open/bug-a-response-that-is-unlocked-before-its-return-can-change.md) |
-| D33 | The changelog's summaries | **Not settled** | Those of 0.2.0 still drop their conditions |
+| D33 | The changelog's summaries | Text | They have their conditions now |
 | D34 | `lanebreak clean` | Mended | [The bug](../bugs/fixed/bug-clean-removed-the-draft-of-a-pull-on-another-host.md). A copy that is frozen for a minute still counts as ended, as the guide says |
 | D35 | Q96 and `NotFound` | Mended | Such a pull fails as `Changed` ([the decision](../decisions/one-whole-version.md)) |
 | D36 | A hedged call's error | Text | [Its entry](../bugs/open/bug-a-handlers-error-waits-for-a-dead-backup.md) no longer asks for `fail_fast`, since failing fast at a suspect is the default |
