@@ -50,6 +50,9 @@ fn main() {
     run("a key file that was missing behind a link is read anew", &|| followed::keys_behind_a_link(&site()));
     run("a key file that is written in place is read anew", &|| followed::keys_written_in_place(&site()));
     run("a key file that the other host has replaced is read anew", &|| followed::keys_replaced(&site()));
+    // This comes early, since a server that has recalled many delegations gives few for a minute.
+    let private = site();
+    let _reader = make_private(&private);
     run("a replacement keeps its rights", &|| rights_are_kept(&site()));
     run("a folder that is renamed in a commit keeps its old file", &|| renamed_folder(&site()));
     run("a dead host's turn is named", &|| dead_hosts_turn(&site()));
@@ -61,7 +64,7 @@ fn main() {
     run("a patch that keeps the time is not replaced, and a link fails nothing", &|| patched_in_place(site));
     run("a late write to an overwritten draft changes nothing", &|| late_write(&site()));
     run("a file is pushed and pulled", &|| pushed_and_pulled(&site()));
-    run("a pull has the mode that another host has just given its file", &|| pulled_after_chmod(&site()));
+    run("a pull has the mode that another host has given its file", &|| pulled_after_chmod(&private));
     run("a members file that was missing is read anew", &|| followed::missing_members(&site()));
     run("a file that a client has just closed can be sent from its server", &|| just_closed(&site()));
 }
@@ -336,17 +339,21 @@ fn finish(mut transfer: lanebreak_transfer::Transfer<()>) {
     }
 }
 
-/// On NFS 4 a reader may get a delegation, which a change by the same machine does not end.
-fn pulled_after_chmod(site: &Site) {
-    let (key, [one, other]) = (Key::generate(), &site.hosts);
-    let mode_of = |path: PathBuf| path.metadata().unwrap().mode() & 0o777;
+/// Makes a file private through one host, while the other has it open. On NFS 4 that reader gets a delegation, which a change by the
+/// same machine does not end.
+fn make_private(site: &Site) -> File {
     let path = site.truth.join("file");
     fs::write(&path, "secret")
         .and_then(|()| fs::set_permissions(&path, PermissionsExt::from_mode(0o644)))
         .unwrap();
-    // It is kept open, so that the client keeps its delegation.
-    let _reader = File::open(other.join("file")).unwrap();
-    fs::set_permissions(one.join("file"), PermissionsExt::from_mode(0o600)).unwrap();
+    let reader = File::open(site.hosts[1].join("file")).unwrap();
+    fs::set_permissions(site.hosts[0].join("file"), PermissionsExt::from_mode(0o600)).unwrap();
+    reader
+}
+
+fn pulled_after_chmod(site: &Site) {
+    let (key, other) = (Key::generate(), &site.hosts[1]);
+    let mode_of = |path: PathBuf| path.metadata().unwrap().mode() & 0o777;
     let server = Endpoint::builder()
         .keys(key.clone())
         .serve(Folder::open(other).unwrap())
