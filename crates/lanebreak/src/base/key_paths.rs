@@ -22,6 +22,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::base::error::KEY_FILE_VARIABLE;
 use crate::base::name_cache::for_each_lookup;
+use crate::base::paths::from_utf16;
 use crate::fork::PerProcess;
 
 /// The most versions of one key file that are remembered.
@@ -122,7 +123,8 @@ pub fn holds_keys<F: Borrow<File>>(
     let lines_in = |limit: u64| {
         let mut bytes = vec![0; facts.len().min(limit) as usize];
         let length = file.borrow().read_at(&mut bytes, 0)?;
-        io::Result::Ok(lines_that_count(&bytes[..length]))
+        bytes.truncate(length);
+        io::Result::Ok(lines_that_count(&from_utf16(bytes)))
     };
     // A source asks this of every small file at each look at its folder, and nearly all are ruled out by their start.
     let begins_otherwise = match &lines_in(START_BYTES)?[..] {

@@ -32,7 +32,7 @@ pub fn metadata_afresh(path: &Path) -> io::Result<std::fs::Metadata> {
 }
 
 /// Notepad and PowerShell can save a text as UTF-16, which a byte-order mark then shows. Other bytes stay as they are.
-fn from_utf16(bytes: Vec<u8>) -> Vec<u8> {
+pub(crate) fn from_utf16(bytes: Vec<u8>) -> Vec<u8> {
     let unit = match bytes[..] {
         [0xff, 0xfe, ..] => u16::from_le_bytes,
         [0xfe, 0xff, ..] => u16::from_be_bytes,

@@ -130,6 +130,15 @@ fn a_copy_of_the_key_file_is_guarded_too_and_a_file_of_other_keys_is_not() {
     assert_eq!(scene.client.pull(scene.server.address(), "other.key").wait().unwrap(), other);
 }
 
+#[test]
+fn a_copy_of_the_key_file_in_utf_16_is_guarded() {
+    let (scene, text) = (Scene::new(), format!("\u{feff}# roles\r\nwriter {}\r\n", key_text()));
+    for bytes_of in [u16::to_le_bytes, u16::to_be_bytes] {
+        fs::write(scene.at("backup"), Vec::from_iter(text.encode_utf16().flat_map(bytes_of))).unwrap();
+        scene.assert_guards("backup");
+    }
+}
+
 /// A source asks this of each small file, at each look at its folder.
 #[test]
 fn only_the_start_of_a_file_that_is_no_key_file_is_searched_for_keys() {
