@@ -136,17 +136,21 @@ impl Dialer {
     }
 
     /// Proves our keys anew whenever they have changed while the port is in use. The server would otherwise end the connections, with
-    /// calls in them, when a rotation or a renewal takes the old key away. If a proof fails, that still happens.
+    /// calls in them, when a rotation or a renewal takes the old key away. So a proof that gets no answer is repeated.
     pub async fn keep_key_fresh(&self, demand: &Demand) -> Infallible {
         let offered = || self.host.keys().map_or_else(Vec::new, |keys| keys.for_carrier(self.target.peer));
         let ids = |keys: &[Arc<Credential>]| -> Vec<KeyId> { keys.iter().map(|key| key.id).collect() };
-        let mut proved = ids(&offered());
+        let (mut proved, mut backoff) = (ids(&offered()), Backoff::default());
         loop {
             demand.in_use.notified().await;
             let keys = offered();
             if ids(&keys) != proved {
-                proved = ids(&keys);
-                _ = self.prove(&keys, (Port::Express, RENEWAL), false, CONNECT_WITHIN).await;
+                match self.prove(&keys, (Port::Express, RENEWAL), false, CONNECT_WITHIN).await {
+                    Ok(_) | Err(Failure::Handshake(handshake::Failure::NoKey)) => {
+                        (proved, backoff) = (ids(&keys), Backoff::default());
+                    }
+                    Err(_) => backoff.rest().await,
+                }
             }
         }
     }

@@ -28,6 +28,16 @@ fn the_connections_of_a_key_that_is_removed_end_and_no_others() {
 
 #[test]
 fn a_rotation_ends_no_connection_of_a_caller_that_is_in_use() {
+    assert_a_rotation_keeps_connections(&[&[ALL_UDP]]);
+}
+
+#[test]
+fn a_rotation_ends_no_connection_though_the_first_syns_of_its_renewal_are_lost() {
+    assert_a_rotation_keeps_connections(&[&[ALL_UDP, "tcp flags == syn"], &[ALL_UDP], &[ALL_UDP]]);
+}
+
+/// While the caller has both keys, it calls for a second behind each of the `firewalls`.
+fn assert_a_rotation_keeps_connections(firewalls: &[&[&str]]) {
     in_own_network(|| {
         block(&[ALL_UDP]);
         let (server, caller) = pair();
@@ -38,10 +48,13 @@ fn a_rotation_ends_no_connection_of_a_caller_that_is_in_use() {
             assert_served(&caller);
             let before = callers_ports();
             server.set_keys(Keys::from(old.clone()).also(new.clone()));
-            caller.set_keys(Keys::from(new.clone()).also(old.clone()));
-            for _ in 0..100 {
-                _ = call(&caller, 100);
-                thread::sleep(Duration::from_millis(10));
+            for rules in firewalls {
+                block(rules);
+                caller.set_keys(Keys::from(new.clone()).also(old.clone()));
+                for _ in 0..100 {
+                    _ = call(&caller, 100);
+                    thread::sleep(Duration::from_millis(10));
+                }
             }
             server.set_keys(new.clone());
             caller.set_keys(new.clone());
