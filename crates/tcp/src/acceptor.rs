@@ -84,9 +84,10 @@ impl Carrier {
         connections.for_each(|(connection, _)| connection.renew(proved));
     }
 
-    /// Ends the callers' connections whose keys are not among `keys`.
+    /// Ends the callers' connections whose keys are not among `keys`, and has our own prove their keys anew.
     pub fn on_keys_changed(&self, keys: &Keys) {
-        for (connection, _) in self.connections().values() {
+        for (connection, demand) in self.connections().values() {
+            demand.iter().for_each(|demand| demand.look_at_keys.notify_one());
             if connection.member().is_some_and(|member| !keys.holds(member.key)) {
                 connection.end();
             }

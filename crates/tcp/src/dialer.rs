@@ -135,14 +135,14 @@ impl Dialer {
         Ok(stream)
     }
 
-    /// Proves our keys anew whenever they have changed while the port is in use. The server would otherwise end the connections, with
-    /// calls in them, when a rotation or a renewal takes the old key away. So a proof that gets no answer is repeated.
+    /// Proves our keys anew whenever they have changed. The server would otherwise end the connections, with calls in them, when a
+    /// rotation or a renewal takes the old key away. A proof that gets no answer is repeated while the port is in use.
     pub async fn keep_key_fresh(&self, demand: &Demand) -> Infallible {
         let offered = || self.host.keys().map_or_else(Vec::new, |keys| keys.for_carrier(self.target.peer));
         let ids = |keys: &[Arc<Credential>]| -> Vec<KeyId> { keys.iter().map(|key| key.id).collect() };
         let (mut proved, mut backoff) = (ids(&offered()), Backoff::default());
         loop {
-            demand.in_use.notified().await;
+            demand.look_at_keys.notified().await;
             let keys = offered();
             if ids(&keys) != proved {
                 match self.prove(&keys, (Port::Express, RENEWAL), false, CONNECT_WITHIN).await {

@@ -27,8 +27,8 @@ const ASK_OF_PAGES_EVERY: Duration = Duration::from_secs(1);
 pub struct Demand {
     /// For each further slot, that it has been sent to and has no connection.
     pub slots: [Notify; SLOTS],
-    /// That the port is in use, so its key must be kept fresh. It is told once a tick at most.
-    pub in_use: Notify,
+    /// That the keys may have changed. A new pair key is not announced, so a port that is in use tells it once a tick.
+    pub look_at_keys: Notify,
     is_awaited: AtomicBool,
     sends: Notify,
 }
@@ -54,7 +54,7 @@ pub async fn until_silent(dialer: &Dialer, demand: &Demand, took: Duration) -> V
     let mut pages_due = Instant::now();
     loop {
         demand.next_send().await;
-        demand.in_use.notify_one();
+        demand.look_at_keys.notify_one();
         let mut slots = 0..SLOTS;
         if target.port == Port::Express && Instant::now() < pages_due {
             slots = 0..PAGES;

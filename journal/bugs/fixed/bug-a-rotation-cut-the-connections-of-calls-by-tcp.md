@@ -25,4 +25,4 @@ To keep a connection whose key has gone until the server is full would let an ex
 ## Cost
 
 One short connection for each lane on TCP and each change of keys, and a look at the keys every 125 ms while a port is in use. A server of 0.2.0 closes that connection, and needs none.
-An idle caller proves nothing, and connects again when its old key goes.
+This fix missed [idle callers](bug-a-rotation-cut-an-idle-callers-connections.md) and [lost SYNs](bug-a-renewal-by-tcp-that-failed-was-not-repeated.md).

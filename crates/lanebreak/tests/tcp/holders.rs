@@ -66,6 +66,31 @@ fn assert_a_rotation_keeps_connections(firewalls: &[&[&str]]) {
     });
 }
 
+#[test]
+fn a_rotation_ends_no_connection_of_an_idle_caller() {
+    in_own_network(|| {
+        block(&[ALL_UDP]);
+        let (server, caller) = pair();
+        let mut old = Key::from([7; 32]);
+        let keeps_connections = |byte| {
+            let new = Key::from([byte; 32]);
+            assert_served(&caller);
+            // By then the caller has stopped watching its connections.
+            thread::sleep(Duration::from_secs(1));
+            let before = callers_ports();
+            server.set_keys(Keys::from(old.clone()).also(new.clone()));
+            caller.set_keys(Keys::from(new.clone()).also(old.clone()));
+            thread::sleep(Duration::from_secs(1));
+            server.set_keys(new.clone());
+            caller.set_keys(new.clone());
+            old = new;
+            assert_served(&caller);
+            !before.is_empty() && callers_ports().is_superset(&before)
+        };
+        assert!((10..15).any(keeps_connections));
+    });
+}
+
 /// The far ends of the server's open connections.
 fn callers_ports() -> HashSet<String> {
     let table = std::fs::read_to_string("/proc/thread-self/net/tcp").unwrap();

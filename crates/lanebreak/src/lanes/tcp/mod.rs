@@ -55,7 +55,7 @@ impl Tcp {
             lanes.address,
             self.falls_back,
         );
-        if self.carries {
+        if self.carries || self.falls_back {
             let carrier = carrier.clone();
             lanes.keyring.report_keys_gone(move |keys| carrier.on_keys_changed(keys));
         }
