@@ -13,6 +13,9 @@ use crate::base::clock::Clock;
 
 /// A yield that takes longer than this gave a time slice away.
 const LONG_YIELD: Duration = Duration::from_millis(1);
+/// A yield is charged for this much at most, which is Linux's longest default period of time slices. A longer yield most likely
+/// spanned a pause of the process or the machine, whose length says nothing of how contended the cores are.
+const LONGEST_CHARGE: Duration = Duration::from_millis(24);
 /// So much time for long yields can be saved up: enough for a stray one or two.
 const SAVINGS: Duration = Duration::from_millis(6);
 
@@ -41,7 +44,8 @@ impl<const PARTS: u32> YieldBudget<PARTS> {
 
     fn on_yield(&self, began: Time, ended: Time) {
         if ended - began > LONG_YIELD {
-            let later = |paid_at| Some((Time(paid_at).max(ended) + (ended - began) * PARTS).0);
+            let charge = (ended - began).min(LONGEST_CHARGE);
+            let later = |paid_at| Some((Time(paid_at).max(ended) + charge * PARTS).0);
             let _ = self.paid_at.fetch_update(Relaxed, Relaxed, later);
         }
     }
