@@ -55,9 +55,14 @@ impl Workers {
 }
 
 impl Pool {
+    /// Starts a worker, unless the pool is full. Several workers may hire at once, so one atomic step checks and takes the place.
     fn hire(self: Arc<Self>) -> io::Result<()> {
+        let take_place = |threads| (threads < MAX_THREADS).then_some(threads + 1);
+        if self.threads.fetch_update(SeqCst, SeqCst, take_place).is_err() {
+            return Ok(());
+        }
+        self.idle.fetch_add(1, SeqCst);
         let counts = [&self.threads, &self.idle];
-        counts.iter().for_each(|count| _ = count.fetch_add(1, SeqCst));
         let pool = self.clone();
         let spawned = std::thread::Builder::new().name("lb-worker".into()).spawn(move || pool.work());
         spawned.map(drop).inspect_err(|_| counts.iter().for_each(|count| _ = count.fetch_sub(1, SeqCst)))
@@ -75,9 +80,7 @@ impl Pool {
                 Ok(job) => {
                     self.idle.fetch_sub(1, SeqCst);
                     // If the system has no more threads to give, jobs wait for those that there are.
-                    let is_short_handed = |_: &usize| {
-                        self.idle.load(SeqCst) <= self.jobs.len() && self.threads.load(SeqCst) < MAX_THREADS
-                    };
+                    let is_short_handed = |_: &usize| self.idle.load(SeqCst) <= self.jobs.len();
                     (0..HIRES_A_JOB).take_while(is_short_handed).for_each(|_| _ = self.clone().hire());
                     let _ = catch_unwind(AssertUnwindSafe(job));
                     self.idle.fetch_add(1, SeqCst);
@@ -93,3 +96,7 @@ impl Pool {
         }
     }
 }
+
+#[cfg(test)]
+#[path = "workers_tests.rs"]
+mod tests;
