@@ -110,6 +110,33 @@ fn port_for_pages(caller: &Endpoint) -> Option<String> {
     (open.len() == 2).then(|| open.into_iter().min())?.map(|(_, port)| port)
 }
 
+/// The server's end of a connection, as the kernel counts it.
+struct ServersSocket {
+    callers_port: String,
+    bytes_sent: u64,
+    bytes_received: u64,
+}
+
+impl ServersSocket {
+    /// Whether it has brought nothing but a handshake and a few requests for an echo.
+    fn only_sends(&self) -> bool {
+        let (handshake_bytes, echo_bytes) = (44, 14);
+        (0..10).any(|echoes| self.bytes_received == handshake_bytes + echoes * echo_bytes)
+    }
+}
+
+/// Those that the server is still closing are listed too.
+fn at_the_server() -> Vec<ServersSocket> {
+    let listing = Command::new("ss").args(["-tinHO", "sport", "=", ":7400"]).output().unwrap().stdout;
+    let socket = |line: &str| {
+        let after = |label| line.split_once(label)?.1.split_whitespace().next();
+        let count = |label| after(label).map_or(0, |number| number.parse().unwrap());
+        let (bytes_sent, bytes_received) = (count("bytes_sent:"), count("bytes_received:"));
+        Some(ServersSocket { callers_port: after("127.0.0.3:")?.to_owned(), bytes_sent, bytes_received })
+    };
+    String::from_utf8(listing).unwrap().lines().filter_map(socket).collect()
+}
+
 #[test]
 fn a_connection_for_pages_that_is_dropped_in_silence_is_replaced() {
     in_own_network(|| {
@@ -117,10 +144,13 @@ fn a_connection_for_pages_that_is_dropped_in_silence_is_replaced() {
         let ((_server, caller), mut dropped) = (pair(), String::new());
         eventually(|| port_for_pages(&caller).map(|port| dropped = port).is_some());
         block(&[ALL_UDP, &format!("tcp sport {dropped}"), &format!("tcp dport {dropped}")]);
-        eventually(|| port_for_pages(&caller).is_some_and(|port| port != dropped));
-        eventually(|| {
-            caller.call(SERVER, "page", "").wait().is_ok() && caller.stats().counters.pages_received > 0
-        });
+        let pull = || caller.call(SERVER, "page", "").wait().is_ok();
+        // The server gives it up when a page gets no acknowledgement, and the caller when an echo or a keepalive gets none.
+        eventually(|| pull() && at_the_server().iter().all(|it| it.callers_port != dropped));
+        eventually(|| !ports().contains(&dropped) && at_the_server().iter().any(ServersSocket::only_sends));
+        let before = caller.stats().counters.pages_received;
+        eventually(|| pull() && caller.stats().counters.pages_received > before);
+        eventually(|| pull() && at_the_server().iter().any(|it| it.only_sends() && it.bytes_sent > 200_000));
     });
 }
 
