@@ -22,7 +22,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use lanebreak::{Builder, Bytes, Endpoint, Handler, Key, Outcome};
-use lanebreak_test_support::in_own_process;
+use lanebreak_test_support::{Stopwatch, expect_failure, in_own_process};
 use libc::{addrinfo, pthread_attr_t, pthread_t};
 
 /// While this is set, the threads that [`IS_LIMITED`] marks can start no other, as at a container's `pids.max`.
@@ -273,13 +273,14 @@ fn a_good_name_does_not_wait_while_every_lookup_hangs() {
         (0..MAX_LOOKUPS).for_each(|nth| drop(hang(nth)));
         // A busy machine takes many seconds to start so many threads.
         (1..=MAX_LOOKUPS).for_each(|count| eventually("one more hangs", || HANGING.load(SeqCst) >= count));
-        lanebreak_test_support::expect_failure(
-            "bug-a-new-name-waits-while-4096-lookups-hang",
-            "took too long",
-            || {
-                client.ping(name("good.test", &server), "").wait().unwrap();
-            },
-        );
+        let watch = Stopwatch::start();
+        let result = client.ping(name("good.test", &server), "").wait();
+        expect_failure("bug-a-new-name-waits-while-4096-lookups-hang", "not executed", || {
+            result.as_ref().unwrap();
+        });
+        // After a stall the watchdog may end the call first, and does not know that it waited for a lookup.
+        let error = result.unwrap_err().to_string();
+        watch.unless_stalled(ms(10), || assert!(error.contains("took too long"), "{error}"));
     });
 }
 
