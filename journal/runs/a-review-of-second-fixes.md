@@ -17,10 +17,17 @@ Somebody who had written none of these fixes read them, and ran the commands and
 | Key files on NFS 3, on NFS 3 with `nocto`, `actimeo=600` and `nordirplus`, on NFS 4.2, and on that mounted twice: a swapped link, a replaced folder, `revoke` by a relative path, and a file that is bound alone. Also a rename among 3,000 names | The key was shut out after two seconds in 18 scenes of 18 |
 | Four encodings of a key file on a disk: 18 `revoke`s at once, a rename while one waits for the lock, and a swapped link | Each key was shut out, and no other |
 | Drafts and dead turns in an overlay's lower layer, for pushes and pulls of files and folders: alone, as triplets, after `clean`, and under another umask | 26 scenes ended with a copy and no draft. Only rival pushes of one file failed, as `Superseded` |
-| 78 chains under name constraints, and 26 with odd keys and digests, beside OpenSSL 3.0 | Nobody outside a constraint or on a CRL was served |
+| 76 chains under name constraints, and 26 with odd keys and digests, beside OpenSSL 3.0 | Nobody outside a constraint or on a CRL was served |
 | Rotations and renewals by TCP under load: by name, by a demanded identity, with six callers, and at one call a second | None of 12,377 calls failed |
 
 Under any DNS constraint, a name or a constraint that ends in a dot fails the chain, though OpenSSL accepts it. RFC 5280 allows neither. 0e476101 refused those too, unless it ignored that CA.
+
+## The tests that were changed
+
+| Test | Verdict |
+|---|---|
+| `a_connection_for_pages_that_is_dropped_in_silence_is_replaced` | Stricter. The server must give the connection up, and a new one must carry pages |
+| `a_good_name_does_not_wait_while_every_lookup_hangs` | The call must always end not executed. Only the error's words are excused, after a measured stall of 10 ms |
 
 ## Only read
 
