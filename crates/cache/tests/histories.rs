@@ -804,3 +804,36 @@ fn clients_delete_immutable_values_side_by_side_while_a_former_member_is_silent(
     let found = block_on(User::with_fixed_list(&[a, b, c, gone]).0.exists(immutable_keys()));
     assert_eq!(found, Vec::from_iter((0..KEYS).map(|nth| Ok(nth >= KEYS / 2))));
 }
+
+#[test]
+fn a_client_with_other_names_for_the_servers_costs_them_no_immutable_value_and_its_deletes_hold() {
+    let [a, b] = &nodes();
+    let user = User::with_fixed_list_as("admin", &[a, b]);
+    user.store_immutable();
+    let names = [a, b].map(|it| format!("{}:0{}", it.address.ip(), it.address.port()));
+    let other = Client::new(&names, OPTIONS, || as_role("admin")).unwrap();
+    assert!(names.iter().any(|name| *name == other.server_of("key")));
+    let some = || immutable_keys().take(10);
+    eventually("ten were deleted", || block_on(other.delete(some())).iter().all(Result::is_ok));
+    drop(other);
+    assert_eq!(block_on(user.0.exists(some())), vec![Ok(false); 10]);
+    eventually("the rest were found", || user.count_immutable() == KEYS - 10);
+}
+
+#[test]
+fn a_dead_member_holds_up_no_new_clients_attestation_however_long_its_timeout() {
+    let [a, b] = &mut nodes();
+    let stopwatch = Stopwatch::start();
+    let first = User::new("engine", &[a, b]);
+    first.store("value");
+    let of_a = Vec::from_iter(keys().filter(|key| first.0.server_of(key) == a.address.to_string()));
+    b.silence();
+    // It hears and says nothing, as a dead host does.
+    let _dead = std::net::UdpSocket::bind(b.address);
+    let patient = Options { timeout: Duration::from_secs(3), ..OPTIONS };
+    let next = Client::of_service(&first.1, patient, || as_role("engine")).unwrap();
+    assert!(block_on(first.0.exists(&of_a)).iter().all(Result::is_ok));
+    drop(first);
+    let found = block_on(next.exists(&of_a));
+    stopwatch.unless_stalled(Duration::from_millis(100), || assert_eq!(found, vec![Ok(true); of_a.len()]));
+}

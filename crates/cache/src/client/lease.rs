@@ -13,6 +13,7 @@ impl<B> Lease<B> {
     }
 }
 
+#[deny(clippy::missing_trait_methods)]
 impl<B: ReceiveBuffer> ReceiveBuffer for Lease<B> {
     fn capacity_bytes(&mut self) -> usize {
         self.0.as_mut().map_or(0, |(buffer, _)| buffer.capacity_bytes())

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -27,8 +27,8 @@ pub(super) struct Messenger {
     members: HashMap<SocketAddr, Arc<Remote>>,
     /// For each address that is in use for a name, the run that the name last led to.
     led_to: HashMap<SocketAddr, Option<Run>>,
-    /// Servers are waited for no longer than a heartbeat, but for those that are `awaited`.
-    is_hasty: bool,
+    /// Servers are waited for until then, or for a heartbeat. Only those that are `awaited` get their whole timeout.
+    patient_until: Instant,
     awaited: BTreeSet<Member>,
     waker: Waker,
 }
@@ -44,14 +44,16 @@ impl Wake for Unpark {
 impl Messenger {
     /// For this thread.
     pub fn new(endpoint: Endpoint) -> Self {
-        let (probes, members, led_to, is_hasty, awaited) = Default::default();
+        let (probes, members, led_to, awaited) = Default::default();
         let waker = Arc::new(Unpark(thread::current())).into();
-        Self { endpoint, probes, members, led_to, is_hasty, awaited, waker }
+        Self { endpoint, probes, members, led_to, patient_until: Instant::now(), awaited, waker }
     }
 
     /// The `awaited` members have just answered another call.
     pub fn begin_round(&mut self, is_hasty: bool, awaited: BTreeSet<Member>) {
-        (self.is_hasty, self.awaited) = (is_hasty, awaited);
+        // Any longer, and the attestation by a client that has just closed would lapse before this one's begins.
+        let patience = if is_hasty { Duration::ZERO } else { LEASE };
+        (self.patient_until, self.awaited) = (Instant::now() + patience, awaited);
     }
 
     pub fn follow<'a>(
@@ -109,9 +111,8 @@ impl Messenger {
         addresses: impl Iterator<Item = SocketAddr>,
         call: impl Fn(SocketAddr) -> Call,
     ) -> Vec<(SocketAddr, Reply)> {
-        let is_awaited = |address| {
-            !self.is_hasty || self.members.get(&address).is_some_and(|it| self.awaited.contains(&it.member))
-        };
+        let is_awaited =
+            |address| self.members.get(&address).is_some_and(|it| self.awaited.contains(&it.member));
         let ask = async |address, first: Call| match first.await {
             Err(error) if means_restarted(&error) => (address, call(address).await),
             result => (address, result),
@@ -121,7 +122,7 @@ impl Messenger {
             awaited += usize::from(is_awaited(address));
             open.push(ask(address, call(address)));
         }
-        let (deadline, mut is_overdue) = (Instant::now() + HEARTBEAT, false);
+        let (deadline, mut is_overdue) = (self.patient_until.max(Instant::now() + HEARTBEAT), false);
         loop {
             match open.poll_next_unpin(&mut Context::from_waker(&self.waker)) {
                 Poll::Ready(Some((address, result))) => {

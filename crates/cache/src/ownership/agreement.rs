@@ -66,6 +66,7 @@ pub struct Agreement {
 #[derive(Clone, Debug)]
 pub(super) struct Standing {
     pub seat: Seat,
+    pub former_seats: Vec<Seat>,
     pub permit: Permit,
     /// Its view is the client's, so it needs no help in judging its values.
     pub is_current: bool,
@@ -204,7 +205,9 @@ impl Agreement {
             return Err(Obstacle::HeldUntil(began));
         }
         if is_immutable(key) {
-            return Ok(floor.max(self.ours.date(&Fact::Deleted(seat, key.into()))));
+            let seats = standing.former_seats.iter().chain([&seat]);
+            let removals = seats.flat_map(|&seat| [Fact::Cleared(seat), Fact::Deleted(seat, key.into())]);
+            return Ok(removals.map(|fact| self.ours.date(&fact)).fold(floor, Stamp::max));
         }
         let floor = if standing.is_kin { floor } else { standing.permit.checked_at };
         Ok(if is_elsewhere { Stamp::MAX } else { floor })

@@ -15,6 +15,10 @@ impl Stamp {
     pub const ZERO: Self = Self(0);
     pub const MAX: Self = Self(u64::MAX);
 
+    pub fn plus(self, time: Duration) -> Self {
+        Self(self.0.saturating_add(time.as_nanos().try_into().unwrap_or(u64::MAX)))
+    }
+
     pub fn minus(self, time: Duration) -> Self {
         Self(self.0.saturating_sub(time.as_nanos().try_into().unwrap_or(u64::MAX)))
     }
@@ -39,8 +43,11 @@ impl Clock {
         self.last
     }
 
-    pub fn hear(&mut self, date: Stamp, now: Duration) {
+    /// Returns the time that it skips.
+    pub fn hear(&mut self, date: Stamp, now: Duration) -> Duration {
+        let own = self.tick(now);
         // The limit leaves centuries to count in, whatever a peer says.
-        self.last = self.tick(now).max(date.min(Stamp(u64::MAX / 2)));
+        self.last = own.max(date.min(Stamp(u64::MAX / 2)));
+        self.last.since(own)
     }
 }

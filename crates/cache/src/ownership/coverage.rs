@@ -67,6 +67,19 @@ impl Coverage {
         self.gaps.iter().rfind(|gap| gap.from < since).map_or(Stamp::ZERO, |gap| gap.floor.min(floor))
     }
 
+    /// The end of the last gap that neither the client, which speaks for the time from `since`, nor the witnesses can close.
+    pub fn unbroken_since(
+        &self,
+        since: Duration,
+        remember: impl Fn(Duration, &[Member]) -> bool,
+    ) -> Duration {
+        let since = self.reach(since, remember);
+        if since > self.ends {
+            return since;
+        }
+        self.gaps.iter().rfind(|gap| gap.from < since).map_or(Duration::ZERO, |gap| gap.to.min(since))
+    }
+
     /// How far back a client can speak, if it can for the time from `since`, and asks whether the witnesses `remember` each gap.
     pub fn reach(&self, mut since: Duration, remember: impl Fn(Duration, &[Member]) -> bool) -> Duration {
         let gaps = self.gaps.iter().map(|gap| (gap.from, &gap.silent)).chain([(self.ends, &self.silent)]);

@@ -10,7 +10,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::clock::Clock;
-use super::coverage::Coverage;
 use super::messages::{Attestation, Attested, Claim, Kinship, MAX_SILENT, Status};
 use super::view::View;
 use super::{Fact, HANDOVER, LEASE, MAX_SERVERS, Permit, Query, Reply, Run, Seat, Stamp};
@@ -20,13 +19,11 @@ use crate::wire::is_immutable;
 const MAX_FACTS: usize = 16 * MAX_SERVERS;
 const MAX_VIEW_BYTES: usize = 4 << 20;
 
-/// A server's place in its cache. With its [`Dates`], this is all that a successor at its address needs in order to be a witness.
+/// What a server knows of its cache. Its successor gets this and its [`Dates`], so that no removal is forgotten.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Tenure {
     pub(super) view: Arc<View>,
-    seats: Vec<Seat>,
-    /// The view has the facts of every list that this address has served since.
-    remembers_since: Stamp,
+    is_founder: bool,
 }
 
 impl Tenure {
@@ -35,11 +32,16 @@ impl Tenure {
     }
 }
 
-/// See [`Source`](super::merge::Source).
+/// See [`Status`].
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Dates {
     pub active_at: Stamp,
     pub removed_at: Stamp,
+    pub skipped: Duration,
+    /// When this server began, by its clock as that is now. A successor's clock runs on from its predecessor's.
+    pub began: Stamp,
+    /// The view has the facts of every list that this address has served since. This too moves with the clock.
+    pub remembers_since: Stamp,
 }
 
 /// What a server must remove, since it had missed a delete or a clear.
@@ -56,9 +58,10 @@ pub struct Ledger {
     clock: Clock,
     pub tenure: Tenure,
     pub dates: Dates,
-    is_founder: bool,
-    is_inherited: bool,
+    seats: Vec<Seat>,
+    former_seats: Vec<Seat>,
     changed_at: Stamp,
+    listed_at: Stamp,
     offered_at: Stamp,
     /// Older values are void, whatever later views say.
     floor: Stamp,
@@ -71,9 +74,17 @@ pub struct Ledger {
 impl Ledger {
     /// `date` is by the wall clock. That orders events only between servers that no client has connected.
     pub fn new(run: Run, date: Stamp, (tenure, dates): (Tenure, Dates)) -> Self {
-        let mut clock = Clock::default();
-        clock.hear(date.max(dates.active_at).max(dates.removed_at), Duration::ZERO);
-        Self { run, clock, is_inherited: !tenure.view.is_empty(), tenure, dates, ..Self::default() }
+        let mut ledger = Self { run, tenure, dates, ..Self::default() };
+        ledger.clock.hear(dates.began, Duration::ZERO);
+        ledger.hear_date(date, Duration::ZERO);
+        ledger
+    }
+
+    fn hear_date(&mut self, date: Stamp, now: Duration) {
+        let skipped = self.clock.hear(date, now);
+        self.dates.skipped += skipped;
+        self.dates.began = self.dates.began.plus(skipped);
+        self.dates.remembers_since = self.dates.remembers_since.plus(skipped);
     }
 
     /// The date of a value that is offered now.
@@ -84,7 +95,7 @@ impl Ledger {
 
     /// For a delete of `key`, or with none, a clear. A seat that the view does not know of may have missed it.
     pub fn note_removal(&mut self, key: Option<&[u8]>, now: Duration) {
-        let is_ours = |key| self.tenure.view.owner(key).is_some_and(|it| self.tenure.seats.contains(&it));
+        let is_ours = |key| self.tenure.view.owner(key).is_some_and(|it| self.seats.contains(&it));
         if key.is_none_or(|key| is_immutable(key) && is_ours(key)) {
             self.dates.removed_at = self.clock.tick(now);
         }
@@ -98,7 +109,7 @@ impl Ledger {
     pub fn allows(&self, permit: Permit, key: &[u8]) -> bool {
         let view = &self.tenure.view;
         let has_kept = |seat| view.floor(seat, key, permit.checked_at) == permit.checked_at;
-        view.owner(key).is_some_and(|seat| self.tenure.seats.contains(&seat) && has_kept(seat))
+        view.owner(key).is_some_and(|seat| self.seats.contains(&seat) && has_kept(seat))
     }
 
     /// Whether the holder of `permit` may delete `key`, or with none, every key. While the seats are as it found them, it knows
@@ -110,11 +121,11 @@ impl Ledger {
 
     /// Whether any key may be removed, by a client that is about to change it elsewhere.
     pub fn is_spared(&self) -> bool {
-        self.tenure.seats.iter().any(|&seat| self.tenure.view.spares(seat))
+        self.seats.iter().any(|&seat| self.tenure.view.spares(seat))
     }
 
     pub fn believes(&self, key: &[u8], stored: Stamp) -> bool {
-        let Tenure { view, seats, .. } = &self.tenure;
+        let (view, seats) = (&self.tenure.view, &self.seats);
         let has_kept = |&seat: &Seat| {
             let is_still_ours = stored > self.changed_at || view.keeps(seat) && !view.outbids(seat, key);
             is_still_ours && view.floor(seat, key, stored) == stored
@@ -126,7 +137,7 @@ impl Ledger {
 
     pub fn answer(&mut self, query: Query, may_change: bool, now: Duration) -> (Reply, Vec<Removal>) {
         if may_change {
-            self.clock.hear(query.date, now);
+            self.hear_date(query.date, now);
         }
         let (date, mut removals) = (self.clock.tick(now), Vec::new());
         let mut is_current = query.seen == Some((self.run, self.tenure.view.digest));
@@ -136,26 +147,27 @@ impl Ledger {
         }
         if is_current && query.is_active && may_change {
             // Not the date of its arrival, which a pause of this server may have put off.
-            (self.dates.active_at, self.is_inherited) =
-                (self.dates.active_at.max(query.date.min(date)), false);
+            self.dates.active_at = self.dates.active_at.max(query.date.min(date));
         }
         if let Some(attestation) = query.attestation.filter(|_| is_current) {
             self.hear(attestation, date, now);
         }
-        let Tenure { view, seats, remembers_since } = &self.tenure;
+        let Tenure { view, is_founder } = &self.tenure;
         let status = Status {
             run: self.run,
             digest: view.digest,
-            seats: seats.clone(),
+            seats: self.seats.clone(),
+            former_seats: self.former_seats.clone(),
             may_change,
             date,
             now,
             active_at: self.dates.active_at,
             removed_at: self.dates.removed_at,
             changed_at: self.changed_at,
-            remembers_for: if view.is_empty() { now } else { date.since(*remembers_since) },
-            is_founder: self.is_founder,
-            is_inherited: self.is_inherited,
+            listed_at: self.listed_at,
+            skipped: self.dates.skipped,
+            remembers_for: date.since(self.dates.remembers_since),
+            is_founder: *is_founder,
             handovers: self.handovers.iter().map(|(&seat, &ends)| (seat, ends)).collect(),
             attested: self.attested.clone(),
         };
@@ -164,7 +176,7 @@ impl Ledger {
 
     /// `None` if the claim is refused.
     fn enter(&mut self, claim: Claim, date: Stamp, now: Duration) -> Option<Vec<Removal>> {
-        let Tenure { view: earlier, seats: earlier_seats, mut remembers_since } = self.tenure.clone();
+        let Tenure { view: earlier, is_founder } = self.tenure.clone();
         // The facts must be later than the last store of any client that had yet to hear of the earlier view.
         if self.dates.active_at.since(claim.active_at) > HANDOVER - LEASE {
             return None;
@@ -173,11 +185,11 @@ impl Ledger {
         if view.facts.len() > MAX_FACTS || view.bytes > MAX_VIEW_BYTES || claim.seats.len() > MAX_SERVERS {
             return None;
         }
-        if earlier.is_empty() {
-            remembers_since = date.minus(now);
-        } else {
+        // The view of another cache that it has only inherited is as good as none.
+        let is_new = self.seats.is_empty() && (earlier.is_empty() || claim.kinship != Kinship::Continues);
+        if !is_new {
             if claim.kinship != Kinship::Continues {
-                (self.ordinary_floor, remembers_since) = (date, date);
+                (self.ordinary_floor, self.dates.remembers_since) = (date, date);
             }
             for seat in view.seats_changed_since(&earlier) {
                 self.handovers.insert(seat, now + HANDOVER);
@@ -187,43 +199,58 @@ impl Ledger {
                 }
             }
         }
-        if view.listed != earlier.listed {
-            self.attested.unanimous = Coverage::default();
+        if view.listed != earlier.listed || self.seats.is_empty() {
+            self.listed_at = date;
+        }
+        if !view.members().eq(earlier.members()) {
+            (self.attested.unanimous, self.attested.undisputed) = Default::default();
         }
         if self.handovers.len() > MAX_FACTS {
             self.handovers.retain(|_, ends| *ends > now);
             self.attested.is_settled = false;
         }
-        // What a seat has missed is told only to the server that has it.
-        if earlier_seats.iter().any(|seat| !claim.seats.contains(seat)) {
-            self.floor = date;
-        }
+        self.take_seats(claim.seats, &view, date);
         let mut removals = Vec::new();
-        for &seat in &claim.seats {
+        for &seat in self.seats.iter().chain(&self.former_seats) {
             self.floor = self.floor.max(view.date(&Fact::Cleared(seat)));
             removals.extend(view.deletes_missed_by(seat).map(|(key, date)| Removal::Key(key.into(), date)));
-            if !view.keeps(seat) {
-                self.ordinary_floor = date;
-            }
         }
         if Stamp::ZERO < self.offered_at && self.offered_at < self.floor {
             (removals, self.offered_at) = (vec![Removal::All], Stamp::ZERO);
         }
-        self.is_founder =
-            claim.kinship == Kinship::Founds || self.is_founder && view.lineage == earlier.lineage;
-        (self.dates.active_at, self.is_inherited) = (date, false);
-        self.tenure = Tenure { view, seats: claim.seats, remembers_since };
+        let is_founder = claim.kinship == Kinship::Founds || is_founder && view.lineage == earlier.lineage;
+        if is_new {
+            (self.dates.removed_at, self.dates.remembers_since) = (Stamp::ZERO, self.dates.began);
+        }
+        (self.dates.active_at, self.dates.skipped) = (date, Duration::ZERO);
+        self.tenure = Tenure { view, is_founder };
         Some(removals)
     }
 
+    /// The immutable values of a seat that it gives up stay, for as long as the view notes which removals that seat misses.
+    fn take_seats(&mut self, seats: Vec<Seat>, view: &View, date: Stamp) {
+        let is_given_up = |seat: &Seat| !seats.contains(seat);
+        if self.seats.iter().any(is_given_up) || seats.iter().any(|&seat| !view.keeps(seat)) {
+            self.ordinary_floor = date;
+        }
+        self.former_seats.append(&mut self.seats);
+        self.former_seats.retain(is_given_up);
+        if self.former_seats.iter().any(|&seat| !view.has_dropped(seat)) {
+            (self.floor, self.former_seats) = (date, Vec::new());
+        }
+        self.seats = seats;
+    }
+
     fn hear(&mut self, attestation: Attestation, date: Stamp, now: Duration) {
-        let Attested { watched, witnessed, unanimous, is_settled, .. } = &mut self.attested;
-        let (as_of, silent) = (attestation.as_of.min(now), &attestation.silent);
+        let Attested { watched, witnessed, unanimous, undisputed, is_settled, .. } = &mut self.attested;
+        let as_of = attestation.as_of.min(now);
+        let silent = &attestation.silent[..attestation.silent.len().min(MAX_SILENT)];
         *is_settled &= attestation.since <= watched.ends;
         for (coverage, since, silent) in [
             (&mut *watched, Some(attestation.since), &[][..]),
-            (witnessed, Some(attestation.witnessed_since), &silent[..silent.len().min(MAX_SILENT)]),
+            (witnessed, Some(attestation.witnessed_since), silent),
             (unanimous, attestation.unanimous_since, &[]),
+            (undisputed, attestation.undisputed_since, silent),
         ] {
             if let Some(since) = since.map(|since| since.min(now)) {
                 coverage.cover(since, date.minus(now - since), as_of, silent);

@@ -59,6 +59,8 @@ pub struct Attestation {
     pub witnessed_since: Duration,
     /// From when it has seen no list but the view's, at any server.
     pub unanimous_since: Option<Duration>,
+    /// The same, or earlier if the members remember.
+    pub undisputed_since: Option<Duration>,
     /// Its list has not changed for a handover.
     pub is_settled: bool,
     /// The members that it has not heard for some time, in order.
@@ -75,7 +77,10 @@ pub struct Reply {
 pub struct Status {
     pub run: Run,
     pub digest: Digest,
+    /// None until a client has claimed it.
     pub seats: Vec<Seat>,
+    /// Those under which it may have taken values before.
+    pub former_seats: Vec<Seat>,
     /// The client's role may store, delete or clear.
     pub may_change: bool,
     pub date: Stamp,
@@ -85,12 +90,14 @@ pub struct Status {
     pub removed_at: Stamp,
     /// When its view's seats last changed.
     pub changed_at: Stamp,
+    /// When it took its view's list.
+    pub listed_at: Stamp,
+    /// How far its clock has jumped since it took its view.
+    pub skipped: Duration,
     /// It knows every list that its address has served in this long.
     pub remembers_for: Duration,
     /// It was there when its lineage began.
     pub is_founder: bool,
-    /// Its view is its predecessor's, and no client has taken that up yet.
-    pub is_inherited: bool,
     /// The seats that have changed of late, each with the end of its handover.
     pub handovers: Vec<(Seat, Duration)>,
     pub attested: Attested,
@@ -106,6 +113,8 @@ pub struct Attested {
     pub witness_left_at: Duration,
     /// By [`Attestation::unanimous_since`]. It lets a new client speak for its predecessors, to a server that they could not reach.
     pub unanimous: Coverage,
+    /// By [`Attestation::undisputed_since`], for the clients of a fixed list.
+    pub undisputed: Coverage,
     /// Since the last gap in `watched`, a client has had the same list for a handover.
     pub is_settled: bool,
 }

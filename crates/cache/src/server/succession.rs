@@ -2,6 +2,9 @@
 //!
 //! What must stay true: a successor reads all that its predecessor had told any client, or else nothing.
 
+#[cfg(test)]
+mod tests;
+
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
@@ -10,7 +13,8 @@ use std::time::Duration;
 
 use bytes::Buf;
 use rustix::process::{Resource, geteuid, getrlimit};
-use xxhash_rust::xxh3::xxh3_64;
+use rustix::time::{ClockId, clock_gettime};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::ownership::{Dates, Stamp, Tenure};
 use crate::wire;
@@ -18,11 +22,23 @@ use crate::wire;
 /// A file is removed so long after its last write.
 const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 
-/// The file has the [`Dates`], which change often and are written in place. Then come the [`Tenure`]'s hash, and the tenure.
+/// Five numbers for the [`Dates`], and the hash of those and the rest.
+const HEAD_BYTES: usize = 48;
+
+/// The file has a head, which changes often and is written in place, and then the [`Tenure`].
 pub(super) struct Succession {
     path: PathBuf,
-    /// With what it holds. `None` until this server has written it.
-    written: Option<(File, Tenure, Dates)>,
+    /// For how long the host had been up when this server began.
+    uptime: Duration,
+    /// `None` until this server has written the file.
+    written: Option<Written>,
+}
+
+struct Written {
+    file: File,
+    tenure: Tenure,
+    tenure_hash: u64,
+    dates: Dates,
 }
 
 impl Succession {
@@ -36,15 +52,24 @@ impl Succession {
             Ok(folder.join(format!("{network}-{:016x}", xxh3_64(address.as_bytes()))))
         };
         let path = (!address.ends_with(":0")).then(path)?.inspect_err(warn).ok()?;
-        Some(Self { path, written: None })
+        Some(Self { path, uptime: Duration::ZERO, written: None })
     }
 
-    pub fn read(&self) -> Option<(Tenure, Dates)> {
+    /// For a server that begins now.
+    pub fn read(&mut self) -> Option<(Tenure, Dates)> {
+        self.uptime = clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default();
         let bytes = fs::read(&self.path).ok()?;
-        let mut rest = &bytes[..];
-        let [active_at, removed_at] = [rest.try_get_u64().ok()?, rest.try_get_u64().ok()?].map(Stamp);
-        let is_whole = rest.try_get_u64().ok()? == xxh3_64(rest);
-        Some((wire::decode(rest).filter(|_| is_whole)?, Dates { active_at, removed_at }))
+        let (head, body) = bytes.split_at_checked(HEAD_BYTES)?;
+        let mut numbers = head;
+        let [active_at, removed_at, skipped, remembers_since, booted] = [(); 5].map(|()| numbers.get_u64());
+        let dates = Dates {
+            active_at: Stamp(active_at),
+            removed_at: Stamp(removed_at),
+            skipped: Duration::from_nanos(skipped),
+            remembers_since: Stamp(remembers_since),
+            began: Stamp(booted).plus(self.uptime),
+        };
+        (head == self::head(dates, self.uptime, xxh3_64(body))).then_some((wire::decode(body)?, dates))
     }
 
     /// Does nothing if both are as they were. After a failure there is no file, and the next call tries again.
@@ -57,27 +82,41 @@ impl Succession {
     }
 
     fn try_write(&mut self, tenure: &Tenure, dates: Dates) -> io::Result<()> {
-        let head = || [dates.active_at, dates.removed_at].map(|date| date.0.to_be_bytes()).concat();
         match &mut self.written {
-            Some((file, written, written_dates)) if written.is_same(tenure) => {
-                if std::mem::replace(written_dates, dates) != dates {
-                    file.write_all_at(&head(), 0)?;
+            Some(written) if written.tenure.is_same(tenure) => {
+                if std::mem::replace(&mut written.dates, dates) != dates {
+                    written.file.write_all_at(&head(dates, self.uptime, written.tenure_hash), 0)?;
                 }
             }
             _ => {
                 let body = wire::encode(tenure);
-                let bytes = [&head()[..], &xxh3_64(&body).to_be_bytes(), &body].concat();
+                let tenure_hash = xxh3_64(&body);
+                let bytes = [&head(dates, self.uptime, tenure_hash)[..], &body].concat();
                 // A write beyond the process's limit would raise `SIGXFSZ`.
                 if getrlimit(Resource::Fsize).current.is_some_and(|limit| bytes.len() as u64 > limit) {
                     return Err(ErrorKind::FileTooLarge.into());
                 }
                 let mut file = File::create(&self.path)?;
                 file.write_all(&bytes)?;
-                self.written = Some((file, tenure.clone(), dates));
+                self.written = Some(Written { file, tenure: tenure.clone(), tenure_hash, dates });
             }
         }
         Ok(())
     }
+}
+
+/// It has the date of the host's boot by the server's clock, since the wall clock may be far behind that.
+fn head(dates: Dates, uptime: Duration, tenure_hash: u64) -> Vec<u8> {
+    let numbers = [
+        dates.active_at.0,
+        dates.removed_at.0,
+        dates.skipped.as_nanos() as u64,
+        dates.remembers_since.0,
+        dates.began.minus(uptime).0,
+    ];
+    let mut head = numbers.map(u64::to_be_bytes).concat();
+    head.extend(xxh3_64_with_seed(&head, tenure_hash).to_be_bytes());
+    head
 }
 
 /// Makes sure that `folder` is the user's alone, and removes the files that have been abandoned.

@@ -169,3 +169,60 @@ fn a_delete_costs_no_other_immutable_value() {
         walk_with_immutable_keys(seed, true)
     });
 }
+
+/// Of the keys that `server` owns, how many `client` finds once all faults have ended, and how many there are.
+fn count_on(world: &mut World, client: usize, server: usize) -> (usize, usize) {
+    world.clients[client].cut = [false; _];
+    world.wait(LEASE, &[client]);
+    let keys = Vec::from_iter((0..KEY_COUNT).filter(|&key| world.owner(client, key) == server));
+    (keys.iter().filter(|&&key| world.read(client, key).unwrap()).count(), keys.len())
+}
+
+#[test]
+fn a_paused_server_keeps_its_values_though_another_leaves() {
+    let mut world = World::new(Origin::Service, CLIENTS, [Some(0), Some(1), Some(2)]);
+    assert_eq!(world.write_all(0), KEY_COUNT);
+    world.clients[0].cut[0] = true;
+    world.wait(3 * LEASE, &[0]);
+    world.clients[0].follow([Some(0), Some(1), None]);
+    world.wait(2 * LEASE, &[0]);
+    assert_eq!(count_on(&mut world, 0, 0), (2, 3));
+}
+
+#[test]
+fn a_paused_server_keeps_its_values_through_anothers_end_and_a_later_time_with_no_client() {
+    for (origin, dies) in
+        [Origin::Names, Origin::Addresses].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut world = World::new(origin, CLIENTS, [Some(0), Some(1), Some(2)]);
+        assert_eq!(world.write_all(0), KEY_COUNT);
+        world.clients.iter_mut().for_each(|client| client.cut[0] = true);
+        for client in [0, 1] {
+            world.wait(3 * LEASE, &[client]);
+            world.restart(1);
+            world.clients.iter_mut().for_each(|client| client.cut[1] = dies);
+            world.wait(3 * LEASE, &[client]);
+            world.wait(3 * LEASE, &[]);
+        }
+        assert_eq!(count_on(&mut world, 2, 0), (2, 2), "{origin:?}, {dies}");
+    }
+}
+
+#[test]
+fn a_paused_server_keeps_its_values_though_another_name_moves_and_clients_take_turns() {
+    for origin in [Origin::Service, Origin::Names] {
+        let mut world = World::new(origin, CLIENTS, [Some(0), Some(1), Some(2)]);
+        assert_eq!(world.write_all(0), KEY_COUNT);
+        world.clients.iter_mut().for_each(|client| client.cut[1] = true);
+        world.wait(3 * LEASE, &[0]);
+        for client in &mut world.clients {
+            client.cut[0] = true;
+            client.follow([Some(3), Some(1), Some(2)]);
+        }
+        world.wait(3 * LEASE, &[0]);
+        world.wait(3 * LEASE, &[1]);
+        world.clients[1].cut[1] = false;
+        world.wait(LEASE, &[1]);
+        assert_eq!(world.read_all(1), Ok(4), "{origin:?}");
+    }
+}

@@ -1,10 +1,12 @@
 //! The rules, checked on the code that carries them out: every short history, and long ones at random.
 //!
-//! `losses` checks that values stay, and `scale` counts work. Under a service no hit may be stale. Only the tests that say so excuse a value whose writer reached
+//! `losses` checks that values stay, `successors` has files and clocks, and `scale` counts work.
+//! Under a service no hit may be stale. Only the tests that say so excuse a value whose writer reached
 //! neither its server nor any witness that was with that when it was stored. `tests/histories.rs` has that as an open bug.
 
 mod losses;
 mod scale;
+mod successors;
 mod world;
 
 use std::time::Duration;

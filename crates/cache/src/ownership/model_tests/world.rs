@@ -114,6 +114,8 @@ pub struct World {
     pub has_removals: bool,
     /// A server that restarts finds its predecessor's file.
     pub has_files: bool,
+    /// How far each host's wall clock is ahead. A server reads that as it starts.
+    pub skews: [Duration; SERVERS],
     servers: [Server; SERVERS],
     runs: u64,
     versions: [u32; KEY_COUNT],
@@ -145,6 +147,7 @@ impl World {
             is_immutable: false,
             has_removals: false,
             has_files: false,
+            skews: Default::default(),
             runs: 0,
             versions: [0; _],
         };
@@ -154,11 +157,26 @@ impl World {
 
     pub fn restart(&mut self, server: usize) {
         self.runs += 1;
-        let (run, Ledger { tenure, dates, .. }) = (Run(self.runs), self.servers[server].ledger.clone());
+        let (run, Ledger { tenure, mut dates, .. }) = (Run(self.runs), self.servers[server].ledger.clone());
+        dates.began = dates.began.plus(self.now - self.servers[server].began);
         let inherited = if self.has_files { (tenure, dates) } else { Default::default() };
-        let ledger = Ledger::new(run, Stamp(self.now.as_nanos() as u64), inherited);
+        let ledger = Ledger::new(run, Stamp::ZERO.plus(self.now + self.skews[server]), inherited);
         self.servers[server] =
             Server { run, ledger, began: self.now, excused: Vec::new(), values: [None; _] };
+    }
+
+    /// What has been changed so far was another cache's, so no value is stale.
+    pub fn forgive(&mut self) {
+        for server in &mut self.servers {
+            for (value, &version) in server.values.iter_mut().zip(&self.versions) {
+                value.iter_mut().for_each(|it| it.version = version);
+            }
+        }
+    }
+
+    pub fn swap_files(&mut self, [one, other]: [usize; 2]) {
+        let [one, other] = self.servers.get_disjoint_mut([one, other]).unwrap();
+        std::mem::swap(one, other);
     }
 
     pub fn restart_client(&mut self, client: usize) {

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Listed;
 use crate::ownership::merge::{Source, merge};
@@ -16,6 +17,15 @@ use crate::ownership::{Fact, Member, Seat, Stamp};
 pub(super) struct Answer {
     pub status: Status,
     pub view: Arc<View>,
+    /// How far its dates are behind those of the latest clock that the client has heard.
+    pub lag: Duration,
+}
+
+impl Answer {
+    /// Its view is its predecessor's, and no client has claimed it. So it holds no value.
+    pub fn is_inherited(&self) -> bool {
+        self.status.seats.is_empty() && !self.view.is_empty()
+    }
 }
 
 #[derive(Clone, Default)]
@@ -36,6 +46,7 @@ impl Census {
         answers: &BTreeMap<SocketAddr, Answer>,
         remembered: &Arc<View>,
         mut news: Vec<(Fact, Stamp)>,
+        date: Stamp,
     ) -> Self {
         let mut members = BTreeMap::new();
         for &Listed { member, ref addresses } in listed {
@@ -50,11 +61,13 @@ impl Census {
 
         let runs = BTreeSet::from_iter(members.values().map(|(_, address)| answers[address].status.run));
         let (mut former, mut spared) = (BTreeMap::new(), BTreeSet::new());
-        for (&address, Answer { status, view }) in
+        for (&address, Answer { status, view, .. }) in
             answers.iter().filter(|it| sources.contains_key(&it.1.view.digest))
         {
-            for &seat in &status.seats {
+            for &seat in status.seats.iter().chain(&status.former_seats) {
                 news.extend(view.deletes_missed_by(seat).map(|(_, date)| (Fact::CaughtUp(seat), date)));
+            }
+            for &seat in &status.seats {
                 if !runs.contains(&status.run) {
                     former.insert(seat, address);
                     let is_dropped = sources.values().any(|it| it.view.has_dropped(seat));
@@ -83,6 +96,14 @@ impl Census {
         let first = runs.first().map(|&run| Lineage(run));
         let in_use = latest_first.iter().map(|it| it.view.lineage).min();
         let lineage = in_use.or(lineages.first().copied()).or(first).unwrap_or_default();
+        // Lineages began apart, each by the wall clocks of its own hosts.
+        if lineages.len() > 1 {
+            let mut lags = BTreeMap::<Digest, Duration>::new();
+            for Answer { view, lag, .. } in answers.values() {
+                lags.entry(view.digest).and_modify(|most| *most = (*lag).max(*most)).or_insert(*lag);
+            }
+            latest_first.iter_mut().for_each(|it| *it = it.later_by(lags[&it.view.digest], date));
+        }
         latest_first.push(Source {
             view: remembered.clone(),
             active_at: Stamp::ZERO,
@@ -128,19 +149,17 @@ fn lineages(
     answers: &BTreeMap<SocketAddr, Answer>,
     remembered: &View,
 ) -> BTreeSet<Lineage> {
-    let members = listed.iter().flat_map(|it| &it.addresses).filter_map(|address| answers.get(address));
-    let members = Vec::from_iter(members.filter(|it| !it.view.is_empty()));
+    let members = members_that_count(listed, answers, remembered);
     let names = BTreeSet::from_iter(listed.iter().map(|it| it.member));
-    let views = BTreeMap::from_iter(members.iter().map(|it| (it.view.digest, &*it.view)));
+    let views = BTreeMap::from_iter(members.iter().map(|(_, it)| (it.view.digest, &*it.view)));
     let shared = BTreeMap::from_iter(
         views.iter().map(|(&digest, view)| (digest, view.members().filter(|it| names.contains(it)).count())),
     );
     let is_all_ours = |view: &View| shared[&view.digest] == view.listed.len();
-    let mut ours =
-        BTreeSet::from_iter(members.iter().filter(|it| is_all_ours(&it.view)).map(|it| it.view.lineage));
+    let mut ours = BTreeSet::from_iter(views.values().filter(|it| is_all_ours(it)).map(|it| it.lineage));
     if remembered.is_empty() {
         // A restart may have been to give the server to another cache. And one that has just started is the likeliest stranger.
-        let running = members.iter().filter(|it| !it.status.is_inherited);
+        let running = members.iter().map(|(_, it)| it).filter(|it| !it.is_inherited());
         ours.extend(
             running.max_by_key(|it| (shared[&it.view.digest], it.status.now)).map(|it| it.view.lineage),
         );
@@ -156,17 +175,48 @@ fn lineages(
             ours.insert(view.lineage);
         }
     }
-    for Answer { status, view } in members {
-        if status.is_founder && status.seats.iter().any(|&seat| kin.iter().any(|kin| kin.keeps(seat))) {
+    for (listed_as, answer @ Answer { status, view, .. }) in members {
+        let seats = if answer.is_inherited() { &[listed_as][..] } else { &status.seats };
+        if status.is_founder && seats.iter().any(|&seat| kin.iter().any(|kin| kin.keeps(seat))) {
             ours.insert(view.lineage);
         }
     }
     ours
 }
 
+/// The members whose views may bring a lineage into the client's cache.
+///
+/// A restart gives a server to another cache. So beside a cache that runs, an inherited view counts only if it was in use
+/// while that cache already listed its server.
+fn members_that_count<'a>(
+    listed: &[Listed],
+    answers: &'a BTreeMap<SocketAddr, Answer>,
+    remembered: &View,
+) -> Vec<(Seat, &'a Answer)> {
+    let mut members = Vec::new();
+    for &Listed { member, ref addresses } in listed {
+        let answered = addresses.iter().filter_map(|&address| Some((address, answers.get(&address)?)));
+        let with_view = answered.filter(|(_, answer)| !answer.view.is_empty());
+        members.extend(with_view.map(|(address, answer)| (Seat { member, address: Some(address) }, answer)));
+    }
+    let mut running = BTreeMap::<Digest, (&View, Stamp)>::new();
+    for &(_, Answer { status, view, .. }) in members.iter().filter(|(_, it)| !it.is_inherited()) {
+        let (_, listed_at) = running.entry(view.digest).or_insert((view, Stamp::MAX));
+        *listed_at = status.listed_at.min(*listed_at);
+    }
+    if !running.is_empty() || !remembered.is_empty() {
+        members.retain(|&(seat, answer)| {
+            let active_at = answer.status.active_at.plus(answer.lag);
+            !answer.is_inherited()
+                || running.values().any(|&(view, listed_at)| view.lists(seat) && listed_at < active_at)
+        });
+    }
+    members
+}
+
 fn sources(answers: &BTreeMap<SocketAddr, Answer>, lineages: &BTreeSet<Lineage>) -> BTreeMap<Digest, Source> {
     let mut sources = BTreeMap::new();
-    for Answer { status, view } in answers.values() {
+    for Answer { status, view, .. } in answers.values() {
         if !view.is_empty() && lineages.contains(&view.lineage) {
             let Status { active_at, removed_at, .. } = *status;
             let source =

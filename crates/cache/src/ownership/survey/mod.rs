@@ -154,13 +154,16 @@ impl Survey {
         let sent = replies.iter().filter_map(|(_, reply)| reply.view.clone());
         known.extend(sent.chain([Arc::default(), self.census.ours.clone()]).map(|view| (view.digest, view)));
         (self.answers, self.lacking) = Default::default();
+        replies.iter().for_each(|(_, reply)| _ = self.clock.hear(reply.status.date, now));
+        // No clock that agrees with the latest can have answered with an earlier date.
+        let earliest = self.clock.tick(now).minus(now - self.asked_at);
         for (address, Reply { status, .. }) in replies {
-            self.clock.hear(status.date, now);
             self.given_up.remove(&address);
             match known.get(&status.digest) {
                 Some(view) => {
                     self.views.insert(view.digest, view.clone());
-                    self.answers.insert(address, Answer { status, view: view.clone() });
+                    let lag = status.skipped.saturating_add(earliest.since(status.date));
+                    self.answers.insert(address, Answer { status, view: view.clone(), lag });
                 }
                 None => _ = self.lacking.insert(status.digest, address),
             }
@@ -171,7 +174,7 @@ impl Survey {
     fn take_census(&mut self, now: Duration) -> bool {
         let date = self.clock.tick(now);
         self.missed.extend(self.errand.missed.drain(..).map(|fact| (fact, date)));
-        self.census = Census::take(&self.listed, &self.answers, &self.remembered, self.missed.clone());
+        self.census = Census::take(&self.listed, &self.answers, &self.remembered, self.missed.clone(), date);
         let Census { members, sources, ours, .. } = &self.census;
         if !sources.is_empty() || !self.remembered.is_empty() {
             self.remembered = ours.clone();
@@ -213,9 +216,10 @@ impl Survey {
     /// The servers that would take a claim. Only a client that changes values takes a server from another cache.
     fn behind(&self, takes_strangers: bool) -> impl Iterator<Item = (Seat, SocketAddr)> {
         self.census.reached().filter(move |(_, address)| {
-            let answer @ Answer { status, view } = &self.answers[address];
-            let is_stranger = !view.is_empty() && !self.census.is_kin(answer);
-            status.may_change && status.digest != self.census.ours.digest && (takes_strangers || !is_stranger)
+            let answer @ Answer { status, .. } = &self.answers[address];
+            let is_stranger = !status.seats.is_empty() && !self.census.is_kin(answer);
+            let lacks_it = status.seats.is_empty() || status.digest != self.census.ours.digest;
+            status.may_change && lacks_it && (takes_strangers || !is_stranger)
         })
     }
 
@@ -258,7 +262,7 @@ impl Survey {
         let mut claims = BTreeMap::<Run, Claim>::new();
         let mut changes = BTreeMap::new();
         for (seat, address) in self.behind(self.errand.wants_claim).filter(|_| self.is_claiming) {
-            let answer @ Answer { status, view } = &self.answers[&address];
+            let answer @ Answer { status, view, .. } = &self.answers[&address];
             let kinship = match self.census.is_kin(answer) {
                 true => Kinship::Continues,
                 false if sources.is_empty() => Kinship::Founds,
@@ -303,6 +307,9 @@ impl Survey {
         for (seat, address) in self.census.reached() {
             let status = &self.answers[&address].status;
             reached.insert(seat, (address, permit(status)));
+            for &former in &status.former_seats {
+                reached.entry(former).or_insert((address, permit(status)));
+            }
             for &(seat, ends) in status.handovers.iter().filter(|&&(_, ends)| ends > status.now) {
                 let latest: &mut Duration = handovers.entry(seat).or_default();
                 *latest = (now + (ends - status.now).min(super::HANDOVER)).max(*latest);
@@ -348,9 +355,10 @@ impl Survey {
         });
         Standing {
             seat,
+            former_seats: status.former_seats.clone(),
             permit: permit(status),
             is_current: status.digest == self.census.ours.digest,
-            is_kin: self.census.is_kin(answer),
+            is_kin: self.census.is_kin(answer) && !answer.is_inherited(),
             may_change: status.may_change,
             attested_since: coverage.floor(since, status.date.minus(status.now.saturating_sub(since))),
             settling,

@@ -1,11 +1,12 @@
 //! For how long a client has watched the cache without a break, and with which list.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::Listed;
-use crate::ownership::{HANDOVER, Member};
+use crate::ownership::view::View;
+use crate::ownership::{HANDOVER, MAX_SERVERS, Member, bound};
 
 /// Its times are by the client's clock.
 #[derive(Clone, Default)]
@@ -16,6 +17,9 @@ pub(super) struct Vigil {
     changed_at: Duration,
     /// The last change that may have given a server keys. One that only adds members does not.
     shrunk_at: Duration,
+    /// When members left, oldest first, and when the last one did that has been forgotten.
+    departures: VecDeque<(Duration, Member)>,
+    forgotten_at: Duration,
     /// Where each member's name leads, and since when.
     addresses: BTreeMap<Member, (Option<SocketAddr>, Duration)>,
     /// From when the client has seen only one list, at the same addresses.
@@ -36,9 +40,13 @@ impl Vigil {
         if has_changed {
             self.changed_at = now;
         }
-        if before.keys().any(|member| !self.addresses.contains_key(member)) {
+        for &member in before.keys().filter(|member| !self.addresses.contains_key(member)) {
             self.shrunk_at = now;
+            self.departures.push_back((now, member));
         }
+        let excess = self.departures.len().saturating_sub(bound(MAX_SERVERS));
+        self.forgotten_at =
+            self.departures.drain(..excess).next_back().map_or(self.forgotten_at, |(at, _)| at);
         if is_new {
             self.unanimous_since = now;
         }
@@ -56,13 +64,19 @@ impl Vigil {
         (self.began, self.unanimous_since) = (now, now);
     }
 
-    /// From when the list has given `member` all the keys that it gives it now.
-    pub fn has_had_its_keys_since(&self, member: Member) -> Duration {
+    /// When the last member left that `view` lacks. A server with that view holds no value for the keys of those that it has.
+    pub fn last_departure_beyond(&self, view: &View) -> Duration {
+        let last = self.departures.iter().rfind(|&&(_, member)| view.seat_of(member).is_none());
+        last.map_or(self.forgotten_at, |&(at, _)| at)
+    }
+
+    /// From when the client has watched with `member` in its list, at the address that it has now.
+    pub fn has_listed_since(&self, member: Member) -> Duration {
         let moved_at = self.addresses.get(&member).map_or(Duration::ZERO, |&(_, at)| at);
-        self.began.max(self.shrunk_at).max(moved_at)
+        self.began.max(moved_at)
     }
 
     pub fn settles_at(&self, member: Member) -> Duration {
-        self.has_had_its_keys_since(member).max(self.changed_at) + HANDOVER
+        self.has_listed_since(member).max(self.shrunk_at).max(self.changed_at) + HANDOVER
     }
 }
