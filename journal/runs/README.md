@@ -3,10 +3,12 @@
 ## Since 0e476101
 
 - [A review of pins, reruns and served key files](a-review-of-pins-and-reruns.md)
+- [A review of the second fixes to followed files, certificates and TCP](a-review-of-second-fixes.md)
 - [A review of the fixes of loans, TCP, names and one-way messages](a-review-of-the-fixes-of-loans-tcp-and-names.md)
 - [A review of the fixes to certificates](a-review-of-the-fixes-to-certificates.md)
 - [A review of the fixes to streams and connectors](a-review-of-the-fixes-to-streams-and-connectors.md)
 - [Six tests of Go and gRPC under stalls](six-tests-of-grpc-under-stalls.md)
+- [Tests that could fail by chance](tests-that-could-fail-by-chance.md)
 - [The contradictions of version 0.2](the-contradictions-of-version-0.2.md)
 - [The crossed test](the-crossed-test.md)
 - [The promises of version 0.2, as an independent review read them](the-promises-of-version-0.2.md)

@@ -30,6 +30,7 @@ Nothing failed.
 | With the loans mended | 1,000 | 150 | 974 | 910 | 223 | 14 |
 | And the first design of the caller's queues | 10,000 | 1,380 | 8,648 | 8,051 | 1,951 | 131 |
 | And the chosen design | 20,000 | 240 | 1,456 | 1,336 | 307 | 23 |
+| With the second fixes to TCP, eight copies side by side | 30,000, and every 25,000 on | 3,680 | 23,256 | 21,685 | 5,165 | 343 |
 
 The protocol alone held for 6,101 further seeds, in 120 s.
 
