@@ -1,50 +1,48 @@
-# What the first fixes cost
+# What the fixes of wrong bytes, the cache and certificates cost in speed
 
-The fixes of the bugs that independent reviews found in 416700f were made for correctness alone. Each [bug's entry](../bugs/fixed) has its own cost. This is what they cost together,
-as of "List every open bug in the README, and what has changed in the changelog".
+0e476101 and the mended code ran in turn, three times each. Each cell has the three runs in order. No call failed.
 
-## Speed
+## On 32 AMD EPYC cores, Linux 6.18
 
-Old and new ran in turn, seven times each, on a VM of 32 AMD EPYC cores that ran nothing else. Figures are medians, and then ranges.
+The mended code is 3ffd1572. Its cores waited under 0.1 s in each run.
 
-    unshare -Ur lanebreak figures default --quick --runs 1 --transports lanebreak
-    lanebreak lab incast
-    lanebreak lab starve --hosts plain      # and tuned
+    unshare -Ur lanebreak figures default --quick --transports lanebreak,tcp-careful
+    taskset -c 0-7 python crates/python/bench/pages.py --rounds 20
+    taskset -c 0-7 python crates/python/bench/pages.py --pages 8 --page-bytes 16384 --rounds 1000
+    taskset -c 0-7 cargo run --release -p lanebreak-cache --example speed
 
-| | 416700f | Now |
-|---|---|---|
-| The main job: quiet P50, us | 522 (483 to 570) | 542 (504 to 590) |
-| quiet P99, us | 1,635 (1,335 to 2,273) | 1,557 (1,436 to 1,911) |
-| **flood P99, us** | **1,362** (1,336 to 1,850) | **1,745** (1,488 to 1,883) |
-| goodput, Gbit/s | 8.95 (8.82 to 9.04) | 8.87 (8.71 to 9.09) |
-| processor time a step, us | 1,359 (1,243 to 1,526) | 1,436 (1,348 to 1,527) |
-| `incast`: flood P99 over the lone median | 5.2 (4.3 to 9.7) | 5.4 (4.6 to 12.9) |
-| packets that the switches dropped | 5,124 to 11,296 | none |
-| `starve`: failed calls of 27,265 | 4,663 to 8,948 | none |
-| with tuned hosts | 20,742 to 23,697 | none in six runs, and 1,784 in one |
+| | 0e476101 | Mended | Median, mended over old |
+|---|---|---|---|
+| The main job's flood P99, us | 1,260; 1,375; 1,385 | 1,442; 1,218; 1,271 | 0.92 |
+| The same, over careful TCP's | 0.49; 0.44; 0.43 | 0.63; 0.47; 0.51 | 1.16 |
+| Its goodput, Gbit/s | 9.01; 9.02; 9.09 | 8.85; 9.03; 8.98 | 1.00 |
+| Python's `call_into` of 32 MiB, one buffer, Gbit/s | 35.2; 35.4; 33.6 | 33.9; 33.2; 33.6 | 0.95 |
+| The same, into 1,024 pages | 31.6; 32.5; 30.4 | 29.8; 29.9; 30.4 | 0.95 |
+| 128 KiB, one buffer | 4.8; 5.3; 5.1 | 5.1; 5.3; 5.1 | 1.00 |
+| The same, into 8 pages | 4.6; 5.1; 4.9 | 5.0; 5.1; 4.8 | 1.02 |
+| The cache: a lookup of one key, us | 138; 103; 94 | 102; 102; 103 | 0.99 |
+| A load of one | 196; 198; 181 | 183; 177; 208 | 0.93 |
+| A store of one | 258; 249; 256 | 245; 237; 245 | 0.96 |
+| Values of 8 MiB, GB/s | 2.71; 2.21; 3.05 | 2.53; 2.89; 2.67 | 0.99 |
+| Small keys in batches, thousands a second | 351; 310; 377 | 274; 339; 292 | **0.83** |
 
-So the main job's flood P99 rose by 28% in this series, though the ranges overlap. In an earlier series of five, before the reviews' own fixes, it was 1,523 us against 1,538.
+The main job's own tail is within the old range or near it. Its ratio to TCP is worse mostly because TCP was quicker in those runs.
+Long calls into buffers may be 5% slower, and the cache's batches 17%. The ranges touch or overlap, and neither was traced.
 
-`incast` missed Fast in one of these seven runs, and in two of those five (16.5 and 24.7 times). 416700f missed it in none of its twelve. In two of the three the P99 was nearly as long, or longer, with no flood.
-Whether the fixes or the machine did that is not known.
+## On 32 Intel Xeon cores (model 207), Linux 7.3
 
-Measured only in test builds on a busy machine: a Tokio handler beside 200 busy tasks serves about a quarter fewer calls, and small gRPC calls through the proxies are about 15% fewer.
-A push of 1 GB from tmpfs takes 1.5 s for 1.0, since the file is read twice.
+The mended code is 07e969d5, and nothing else ran.
 
-## Availability
+    unshare -Ur lanebreak figures default --quick --runs 3 --transports lanebreak,tcp-careful --against OLD/lanebreak
 
-| What got worse | Entry, and its state then |
-|---|---|
-| The shrunk `relapse` fails 2,621 calls on twenty seeds, for 1,566 | [open](../bugs/open/bug-a-shrunk-relapse-sheds-steps.md) |
-| Sixty receivers behind a slow uplink stall for 282 ms, for 52 | [open](../bugs/open/bug-crowded-links-miss-their-aims.md) |
-| A transfer that smaller calls keep off its link fails after 30 s, where it waited for ever | [open](../bugs/fixed/bug-a-flood-of-calls-stalls-a-transfer.md) |
-| With little memory, a waiting message can go 0.8 s without a byte, where it took memory without bound | [open](../bugs/fixed/bug-a-message-got-no-byte-while-others-filled-the-memory.md) |
-| On a path of 80 ms, a pause of just under 0.9 s can end a new long call | [open](../bugs/fixed/bug-a-pause-ends-a-new-long-call-on-a-long-path.md) |
-| Thousands of long requests at one instant are refused in part, if their timeout is under a second | [open](../bugs/fixed/bug-a-burst-of-long-requests-with-a-short-timeout-is-refused.md) |
-| A lossy port that is nearly full sheds more short calls | [mended](../bugs/fixed/bug-loss-across-a-distance-holds-calls-back.md) |
-| A gRPC server that ignores `proxy out` for 1.4 s loses its open calls | [mended](../bugs/fixed/bug-a-frozen-server-behind-the-proxies-went-unnoticed.md) |
-| A push whose order among its rivals cannot be known fails | [mended](../bugs/fixed/bug-an-earlier-push-inherited-a-later-ones-object.md) |
+| The main job, us | 0e476101 | Mended | `tcp-careful` |
+|---|---|---|---|
+| Quiet P50 | 330; 363; 366 | 392; 347; 359 | 312; 325; 299 |
+| Flood P99 | 881; 868; 891 | 1,062; 841; 943 | 829; 797; 888 |
+| CPU a step | 1,139; 1,269; 1,254 | 1,327; 1,175; 1,223 | 1,074; 1,105; 1,028 |
 
-## Formats
+Careful TCP was the quickest in the flood in every run here, though by less than [the review found](../../docs/performance.md#the-main-job). The mended code's median tail is 7% above the old, with a wider range, so a small loss is not ruled out.
 
-The packets are unchanged. The calls of streams and transfers are not, nor are the connectors' digests and keys: see the [changelog](what-the-fixes-changed-for-users.md).
+## Not measured
+
+TLS handshakes, streams, transfers, calls through a service, and calls by TCP.

@@ -13,7 +13,7 @@ def are_media_hashed(config: Any) -> bool:
 
 def describe(item: Any) -> str:
     """One of a prompt's `mm_features`, as the digests of its name and of each of its fields."""
-    fields = [(name, field.data) for name, field in sorted((item.data or {}).items())]
+    fields: list[object] = [(name, field.data) for name, field in sorted((item.data or {}).items())]
     parts = [item.identifier, *(fields or [secrets.token_hex(16)])]
     return "_".join(_digest([part])[:32] for part in parts)
 
