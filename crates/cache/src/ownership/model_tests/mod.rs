@@ -292,6 +292,22 @@ fn no_delete_or_clear_is_undone_whatever_the_kind_of_key_the_bounds_and_the_file
 }
 
 #[test]
+fn no_stale_hit_comes_of_hosts_whose_clocks_disagree() {
+    for seed in 0..1_500 {
+        let mut random = Rng::with_seed(!seed);
+        let (origin, is_immutable, has_files) = (ORIGINS[random.usize(..3)], random.bool(), random.bool());
+        let is_anchored = is_immutable || origin == Origin::Addresses || random.bool();
+        let skews = [(); SERVERS].map(|()| Duration::from_millis(random.u64(..100_000) >> random.u8(..12)));
+        let set_up = |it: &mut World| {
+            (it.has_removals, it.is_immutable, it.skews) = (true, is_immutable, skews);
+            (0..SERVERS).for_each(|server| it.restart(server));
+            it.has_files = has_files;
+        };
+        walk_in(seed, origin, is_anchored, set_up).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
+}
+
+#[test]
 fn a_name_that_passes_from_an_unseated_server_to_another_gives_no_stale_hit() {
     [3_092, 17_277].into_iter().for_each(|seed| _ = walk(seed, Origin::Names, true).unwrap());
 }

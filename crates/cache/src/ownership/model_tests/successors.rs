@@ -142,3 +142,20 @@ fn members_that_find_each_others_files_take_stores() {
     [0, 1].into_iter().for_each(|server| restart_with_file(&mut world, server));
     assert_eq!(world.write_all(0), KEY_COUNT);
 }
+
+/// Server 1's address passes to another host and back, while no client of server 0's runs.
+#[test]
+fn an_old_file_does_not_vouch_for_a_time_in_which_another_host_had_its_address() {
+    let mut world = world(BOTH, false);
+    assert_eq!(world.write_all(0), KEY_COUNT);
+    world.wait(2 * LEASE, &[]);
+    // The spare server stands for the host that is idle.
+    world.swap_files([1, 3]);
+    world.restart(1);
+    world.clients[1].follow(SECOND);
+    assert_eq!(world.write_all(1), KEY_COUNT);
+    world.swap_files([1, 3]);
+    restart_with_file(&mut world, 1);
+    let bug = "bug-cache-clients-that-share-no-server-keep-old-values";
+    lanebreak_test_support::expect_failure(bug, "a stale value", || _ = come_back(&mut world, BOTH));
+}
