@@ -52,7 +52,7 @@ impl Messenger {
     /// The `awaited` members have just answered another call.
     pub fn begin_round(&mut self, is_hasty: bool, awaited: BTreeSet<Member>) {
         // Any longer, and the attestation by a client that has just closed would lapse before this one's begins.
-        let patience = if is_hasty { Duration::ZERO } else { LEASE };
+        let patience = if is_hasty { Duration::ZERO } else { LEASE - HEARTBEAT };
         (self.patient_until, self.awaited) = (Instant::now() + patience, awaited);
     }
 

@@ -47,7 +47,7 @@ pub struct Agreement {
     pub(super) others: Vec<Arc<View>>,
     /// Those of them that some member has.
     pub(super) members_others: Vec<Arc<View>>,
-    /// The seats whose servers answered.
+    /// The seats whose servers answered, with those that they had before.
     pub(super) reached: BTreeMap<Seat, (SocketAddr, Permit)>,
     /// The addresses that answered. Nobody reaches an earlier server there.
     pub(super) answering: BTreeSet<SocketAddr>,

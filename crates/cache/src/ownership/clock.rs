@@ -1,7 +1,7 @@
 //! A hybrid logical clock, which dates values and facts.
 //!
 //! Each clock runs at its host's pace, and jumps to any later time of which it hears. So whatever follows an event by way of
-//! messages has a later date, however the hosts' clocks are set.
+//! messages has a later date, however the hosts' clocks are set. A jump is not time that has passed, so a server counts its jumps.
 
 use std::time::Duration;
 
@@ -17,6 +17,11 @@ impl Stamp {
 
     pub fn plus(self, time: Duration) -> Self {
         Self(self.0.saturating_add(time.as_nanos().try_into().unwrap_or(u64::MAX)))
+    }
+
+    /// The same moment by a clock that is ahead by `lag`. Zero stands for never.
+    pub fn later_by(self, lag: Duration) -> Self {
+        if self == Self::ZERO { self } else { self.plus(lag) }
     }
 
     pub fn minus(self, time: Duration) -> Self {

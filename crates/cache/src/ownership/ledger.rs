@@ -19,7 +19,8 @@ use crate::wire::is_immutable;
 const MAX_FACTS: usize = 16 * MAX_SERVERS;
 const MAX_VIEW_BYTES: usize = 4 << 20;
 
-/// What a server knows of its cache. Its successor gets this and its [`Dates`], so that no removal is forgotten.
+/// What a server knows of its cache. With its [`Dates`], this is all that a successor at its address needs in order to be a witness.
+/// The seats are not part of it, since the successor may be meant for another cache.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Tenure {
     pub(super) view: Arc<View>,
@@ -38,9 +39,9 @@ pub struct Dates {
     pub active_at: Stamp,
     pub removed_at: Stamp,
     pub skipped: Duration,
-    /// When this server began, by its clock as that is now. A successor's clock runs on from its predecessor's.
+    /// When this server began, by its clock. A successor's clock runs on from its predecessor's.
     pub began: Stamp,
-    /// The view has the facts of every list that this address has served since. This too moves with the clock.
+    /// The view has the facts of every list that this address has served since.
     pub remembers_since: Stamp,
 }
 
@@ -80,11 +81,18 @@ impl Ledger {
         ledger
     }
 
+    /// When the clock jumps, what has happened stays as long ago as it was.
     fn hear_date(&mut self, date: Stamp, now: Duration) {
         let skipped = self.clock.hear(date, now);
-        self.dates.skipped += skipped;
-        self.dates.began = self.dates.began.plus(skipped);
-        self.dates.remembers_since = self.dates.remembers_since.plus(skipped);
+        let dates = &mut self.dates;
+        *dates = Dates {
+            active_at: dates.active_at.later_by(skipped),
+            removed_at: dates.removed_at.later_by(skipped),
+            skipped: dates.skipped + skipped,
+            began: dates.began.plus(skipped),
+            remembers_since: dates.remembers_since.plus(skipped),
+        };
+        self.listed_at = self.listed_at.later_by(skipped);
     }
 
     /// The date of a value that is offered now.

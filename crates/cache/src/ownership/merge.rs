@@ -4,7 +4,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use super::view::{Facts, Lineage, View};
 use super::{Fact, MAX_SERVERS, Seat, Stamp, bound};
@@ -24,20 +23,6 @@ pub(super) struct Source {
     pub active_at: Stamp,
     /// When one of them last took a clear, or a delete of an immutable key.
     pub removed_at: Stamp,
-}
-
-impl Source {
-    /// The same by a clock that is ahead by `lag`, and that shows `date`.
-    pub fn later_by(&self, lag: Duration, date: Stamp) -> Self {
-        let later = |old: Stamp| if old == Stamp::ZERO { old } else { old.plus(lag).min(date).max(old) };
-        let facts = self.view.facts.iter().map(|(fact, &old)| match fact {
-            // These void nothing.
-            Fact::Listed(_) | Fact::CaughtUp(_) => (fact.clone(), old),
-            _ => (fact.clone(), later(old)),
-        });
-        let view = Arc::new((self.view.lineage, facts.collect()).into());
-        Self { view, active_at: later(self.active_at), removed_at: later(self.removed_at) }
-    }
 }
 
 pub(super) fn merge(

@@ -77,7 +77,7 @@ pub struct Reply {
 pub struct Status {
     pub run: Run,
     pub digest: Digest,
-    /// None until a client has claimed it.
+    /// Empty until a client has claimed it, even if it has inherited a view.
     pub seats: Vec<Seat>,
     /// Those under which it may have taken values before.
     pub former_seats: Vec<Seat>,

@@ -226,3 +226,23 @@ fn a_paused_server_keeps_its_values_though_another_name_moves_and_clients_take_t
         assert_eq!(world.read_all(1), Ok(4), "{origin:?}");
     }
 }
+
+#[test]
+fn a_paused_server_keeps_its_values_through_a_change_that_only_an_earlier_client_saw() {
+    let (one_leaves, one_moves) = ([None, Some(1), Some(2)], [Some(3), Some(1), Some(2)]);
+    for roster in [one_leaves, one_moves] {
+        let mut world = World::new(Origin::Service, CLIENTS, [Some(0), Some(1), Some(2)]);
+        assert_eq!(world.write_all(0), KEY_COUNT);
+        world.clients.iter_mut().for_each(|client| client.cut = [false, true, false, true]);
+        world.wait(3 * LEASE, &[0]);
+        world.clients.iter_mut().for_each(|client| client.follow(roster));
+        world.wait(3 * LEASE, &[0]);
+        world.clients.iter_mut().for_each(|client| client.cut[3] = false);
+        world.wait(3 * LEASE, &[0]);
+        world.wait(3 * LEASE, &[1]);
+        let (kept, _) = count_on(&mut world, 1, 1);
+        assert_eq!(count_on(&mut world, 1, 2).0, 2);
+        let bug = "bug-a-paused-cache-server-loses-its-values-if-it-misses-an-edit-and-its-clients-end";
+        lanebreak_test_support::expect_failure(bug, "were lost", || assert_eq!(kept, 2, "values were lost"));
+    }
+}

@@ -52,6 +52,14 @@ struct Fleet {
 }
 
 impl Fleet {
+    fn new(count: usize) -> Self {
+        let (random, survey) = (Rng::with_seed(count as u64), Survey::new(Origin::Service));
+        let mut fleet = Self { random, now: LEASE, listed: Vec::new(), servers: BTreeMap::new(), survey };
+        (0..count).for_each(|_| fleet.add());
+        fleet.round(false);
+        fleet
+    }
+
     fn start(&mut self, address: SocketAddr) {
         let ledger =
             Ledger::new(Run(self.random.u64(..)), Stamp(self.now.as_nanos() as u64), Default::default());
@@ -111,10 +119,7 @@ type Event = fn(&mut Fleet) -> bool;
 
 /// The work of the client and of the busiest server for each event, among `count` servers.
 fn measure(count: usize) -> Vec<(String, Work)> {
-    let (random, survey) = (Rng::with_seed(count as u64), Survey::new(Origin::Service));
-    let mut fleet = Fleet { random, now: LEASE, listed: Vec::new(), servers: BTreeMap::new(), survey };
-    (0..count).for_each(|_| fleet.add());
-    fleet.round(false);
+    let mut fleet = Fleet::new(count);
     let events: [(&str, Event); 6] = [
         ("a heartbeat", |_| false),
         ("a restart", |fleet| (fleet.start(fleet.listed[1].addresses[0]), false).1),
@@ -153,6 +158,21 @@ fn check(count: usize) {
 #[test]
 fn the_work_of_a_restart_or_an_edit_grows_no_faster_than_the_servers() {
     check(640);
+}
+
+#[test]
+fn the_last_edit_of_a_roll_that_never_rests_costs_no_more_than_the_first() {
+    let mut fleet = Fleet::new(64);
+    let mut replace_one = || {
+        fleet.servers.remove(&fleet.listed.remove(0).addresses[0]);
+        fleet.add();
+        fleet.round(true)[0].bytes
+    };
+    let bytes = Vec::from_iter((0..64).map(|_| replace_one()));
+    // By then a handover has passed.
+    let (early, late) = (bytes[8], bytes[63]);
+    let bug = "bug-a-caches-edits-grow-dearer-in-a-roll-that-never-rests";
+    lanebreak_test_support::expect_excess(bug, "bytes for the last edit", late, early * 3 / 2..=8 * early);
 }
 
 #[test]

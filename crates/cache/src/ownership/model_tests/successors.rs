@@ -87,6 +87,7 @@ fn a_clock_that_jumps_gives_a_witness_no_longer_memory() {
     world.restart(1);
     world.clients[1].follow(BOTH);
     world.restart_client(1);
+    world.clients[1].cut[0] = true;
     world.round(1, true);
     assert_eq!(come_back(&mut world, BOTH), 0);
 }
@@ -158,4 +159,87 @@ fn an_old_file_does_not_vouch_for_a_time_in_which_another_host_had_its_address()
     restart_with_file(&mut world, 1);
     let bug = "bug-cache-clients-that-share-no-server-keep-old-values";
     lanebreak_test_support::expect_failure(bug, "a stale value", || _ = come_back(&mut world, BOTH));
+}
+
+#[test]
+fn a_trial_by_a_clock_that_is_ahead_does_not_pass_for_a_time_in_the_cache() {
+    let mut world = world(BOTH, true);
+    world.skews[2] = Duration::from_secs(60);
+    world.restart(2);
+    assert_eq!(world.write_all(0), KEY_COUNT);
+    clear(&mut world, 1, [None, None, Some(2)]);
+    world.forgive();
+    let all = [Some(0), Some(1), Some(2)];
+    world.clients[0].cut[2] = true;
+    world.clients[0].follow(all);
+    world.wait(2 * LEASE, &[0]);
+    restart_with_file(&mut world, 2);
+    assert_eq!(come_back(&mut world, all), KEY_COUNT * 2 / 3);
+}
+
+/// Server 1 restarts with nothing, and its new lineage is cleared. Then server 2, which is ahead, joins that lineage.
+fn clear_and_grow(first_list: Roster) -> World {
+    let mut world = world_that_is_ahead(true);
+    world.skews[2] = world.skews[0];
+    [1, 2].into_iter().for_each(|server| world.restart(server));
+    world.clients[1].cut[0] = true;
+    world.clients[1].follow(first_list);
+    world.round(1, true);
+    clear(&mut world, 1, SECOND);
+    world.clients[1].follow([None, Some(1), Some(2)]);
+    world.round(1, true);
+    world
+}
+
+#[test]
+fn a_clear_holds_though_its_lineage_has_caught_up_with_the_clock_that_was_ahead() {
+    assert_eq!(come_back(&mut clear_and_grow(SECOND), BOTH), 0);
+}
+
+#[test]
+fn so_does_a_clear_that_was_noted_for_the_silent_server() {
+    let (mut world, bug) =
+        (clear_and_grow(BOTH), "bug-a-clock-that-is-behind-can-let-removed-cache-values-return");
+    lanebreak_test_support::expect_failure(bug, "a stale value", || _ = come_back(&mut world, BOTH));
+    clear(&mut world, 2, BOTH);
+    assert_eq!(come_back(&mut world, BOTH), 0);
+}
+
+#[test]
+fn a_clear_holds_though_its_server_was_cut_off_when_the_others_clocks_jumped() {
+    for is_immutable in [false, true] {
+        let mut world = world(BOTH, is_immutable);
+        world.skews[2] = Duration::from_secs(60);
+        world.restart(2);
+        world.write_all(0);
+        world.clients[0].cut[1] = true;
+        world.clients[0].follow([Some(0), None, Some(2)]);
+        assert_eq!(world.write_all(0), KEY_COUNT);
+        world.clients[1].cut[0] = true;
+        clear(&mut world, 1, SECOND);
+        assert_eq!(come_back(&mut world, [Some(0), Some(1), Some(2)]), 0);
+    }
+}
+
+#[test]
+fn a_newcomer_keeps_its_values_though_the_clocks_jump_while_another_server_is_silent() {
+    for is_immutable in [false, true] {
+        let mut world = world(BOTH, is_immutable);
+        clear(&mut world, 0, BOTH);
+        world.clients[0].cut[0] = true;
+        world.clients[0].follow([Some(0), Some(1), Some(2)]);
+        world.wait(3 * LEASE, &[0]);
+        assert_eq!(world.write_all(0), KEY_COUNT * 2 / 3);
+        world.skews[1] = Duration::from_secs(60);
+        world.restart(1);
+        world.wait(LEASE, &[0]);
+        assert_eq!(world.read_all(0), Ok(KEY_COUNT / 3));
+        world.clients[0].cut[0] = false;
+        world.wait(LEASE, &[0]);
+        let (kept, bug) =
+            (world.read_all(0).unwrap(), "bug-a-clock-that-is-ahead-can-empty-a-caches-new-server");
+        lanebreak_test_support::expect_failure(bug, "lost", || {
+            assert_eq!(kept, KEY_COUNT / 3, "values were lost")
+        });
+    }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::Listed;
 use crate::ownership::merge::{Source, merge};
 use crate::ownership::messages::Status;
-use crate::ownership::view::{Digest, Lineage, View};
+use crate::ownership::view::{Digest, Facts, Lineage, View};
 use crate::ownership::{Fact, Member, Seat, Stamp};
 
 /// A server that has answered, and its view.
@@ -17,7 +17,7 @@ use crate::ownership::{Fact, Member, Seat, Stamp};
 pub(super) struct Answer {
     pub status: Status,
     pub view: Arc<View>,
-    /// How far its dates are behind those of the latest clock that the client has heard.
+    /// How far its clock is behind the latest of those that answered.
     pub lag: Duration,
 }
 
@@ -96,14 +96,7 @@ impl Census {
         let first = runs.first().map(|&run| Lineage(run));
         let in_use = latest_first.iter().map(|it| it.view.lineage).min();
         let lineage = in_use.or(lineages.first().copied()).or(first).unwrap_or_default();
-        // Lineages began apart, each by the wall clocks of its own hosts.
-        if lineages.len() > 1 {
-            let mut lags = BTreeMap::<Digest, Duration>::new();
-            for Answer { view, lag, .. } in answers.values() {
-                lags.entry(view.digest).and_modify(|most| *most = (*lag).max(*most)).or_insert(*lag);
-            }
-            latest_first.iter_mut().for_each(|it| *it = it.later_by(lags[&it.view.digest], date));
-        }
+        redate_news(&mut latest_first, answers, remembered, date);
         latest_first.push(Source {
             view: remembered.clone(),
             active_at: Stamp::ZERO,
@@ -200,13 +193,13 @@ fn members_that_count<'a>(
         members.extend(with_view.map(|(address, answer)| (Seat { member, address: Some(address) }, answer)));
     }
     let mut running = BTreeMap::<Digest, (&View, Stamp)>::new();
-    for &(_, Answer { status, view, .. }) in members.iter().filter(|(_, it)| !it.is_inherited()) {
+    for &(_, Answer { status, view, lag }) in members.iter().filter(|(_, it)| !it.is_inherited()) {
         let (_, listed_at) = running.entry(view.digest).or_insert((view, Stamp::MAX));
-        *listed_at = status.listed_at.min(*listed_at);
+        *listed_at = status.listed_at.later_by(*lag).min(*listed_at);
     }
     if !running.is_empty() || !remembered.is_empty() {
         members.retain(|&(seat, answer)| {
-            let active_at = answer.status.active_at.plus(answer.lag);
+            let active_at = answer.status.active_at.later_by(answer.lag);
             !answer.is_inherited()
                 || running.values().any(|&(view, listed_at)| view.lists(seat) && listed_at < active_at)
         });
@@ -216,9 +209,9 @@ fn members_that_count<'a>(
 
 fn sources(answers: &BTreeMap<SocketAddr, Answer>, lineages: &BTreeSet<Lineage>) -> BTreeMap<Digest, Source> {
     let mut sources = BTreeMap::new();
-    for Answer { status, view, .. } in answers.values() {
+    for Answer { status, view, lag } in answers.values() {
         if !view.is_empty() && lineages.contains(&view.lineage) {
-            let Status { active_at, removed_at, .. } = *status;
+            let [active_at, removed_at] = [status.active_at, status.removed_at].map(|it| it.later_by(*lag));
             let source =
                 sources.entry(view.digest).or_insert(Source { view: view.clone(), active_at, removed_at });
             source.active_at = source.active_at.max(active_at);
@@ -226,4 +219,31 @@ fn sources(answers: &BTreeMap<SocketAddr, Answer>, lineages: &BTreeSet<Lineage>)
         }
     }
     sources
+}
+
+/// A fact that some view lacks may have been dated by a clock that was behind. So it moves up by that clock's lag, to `date` at most.
+fn redate_news(
+    sources: &mut [Source],
+    answers: &BTreeMap<SocketAddr, Answer>,
+    remembered: &View,
+    date: Stamp,
+) {
+    let mut lags = BTreeMap::<Digest, Duration>::new();
+    for Answer { status, view, lag } in answers.values() {
+        let most = lags.entry(view.digest).or_default();
+        *most = status.skipped.saturating_add(*lag).max(*most);
+    }
+    let views =
+        Vec::from_iter(sources.iter().map(|it| &*it.view).chain([remembered]).filter(|it| !it.is_empty()));
+    let known_to_all = |fact: &Fact| views.iter().map(|view| view.date(fact)).min().unwrap_or_default();
+    let facts = views.first().into_iter().flat_map(|view| view.facts.keys());
+    let shared = Facts::from_iter(facts.map(|fact| (fact.clone(), known_to_all(fact))));
+    for Source { view, .. } in sources {
+        let lag = lags[&view.digest];
+        let voids = |fact: &Fact| !matches!(fact, Fact::Listed(_) | Fact::CaughtUp(_));
+        let is_news = |fact: &Fact, old: Stamp| old > shared.get(fact).copied().unwrap_or_default();
+        let news = view.facts.iter().filter(|&(fact, &old)| voids(fact) && is_news(fact, old));
+        let later = news.map(|(fact, &old)| (fact.clone(), Some(old.plus(lag).min(date).max(old))));
+        *view = Arc::new(view.with(view.lineage, &later.collect()));
+    }
 }

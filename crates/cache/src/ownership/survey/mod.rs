@@ -154,15 +154,16 @@ impl Survey {
         let sent = replies.iter().filter_map(|(_, reply)| reply.view.clone());
         known.extend(sent.chain([Arc::default(), self.census.ours.clone()]).map(|view| (view.digest, view)));
         (self.answers, self.lacking) = Default::default();
-        replies.iter().for_each(|(_, reply)| _ = self.clock.hear(reply.status.date, now));
+        let latest = replies.iter().map(|(_, reply)| reply.status.date).max().unwrap_or_default();
+        self.clock.hear(latest, now);
         // No clock that agrees with the latest can have answered with an earlier date.
-        let earliest = self.clock.tick(now).minus(now - self.asked_at);
+        let earliest = latest.minus(now - self.asked_at);
         for (address, Reply { status, .. }) in replies {
             self.given_up.remove(&address);
             match known.get(&status.digest) {
                 Some(view) => {
                     self.views.insert(view.digest, view.clone());
-                    let lag = status.skipped.saturating_add(earliest.since(status.date));
+                    let lag = earliest.since(status.date);
                     self.answers.insert(address, Answer { status, view: view.clone(), lag });
                 }
                 None => _ = self.lacking.insert(status.digest, address),
