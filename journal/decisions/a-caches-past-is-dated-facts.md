@@ -33,8 +33,6 @@ A *seat* is a name and an address. A *view* is the listed seats, and facts about
 Views merge by taking each fact's later date, so news may come late, twice and in any order. A client derives the facts from what each server says of itself: which view it has, and when a writer last used that.
 So a paused server that returns with an old view voids nothing that was stored after it fell silent. While the list stays there are no facts, and a restarted server is simply sent the view.
 
-Dates are those of a hybrid logical clock. The hosts' wall clocks matter only between servers that no client has connected since they started.
-
 1. **Claim.** A client changes a key only if every server that it reaches gives the key to that owner. If need be it has them all take its merged view. A reader applies the merged facts itself.
 2. **Remove.** A server that is out of the list keeps its values while it answers, and a client removes each key there first. If a key's last owner is silent, the client waits a handover of 1.5 s.
 3. **Attest.** Running clients tell each server that it has missed no fact. Ordinary values from before a time for which nobody has said so are hidden. Under a fixed list they count again if the other members remember that time.
@@ -44,7 +42,21 @@ A client that looks more often than that, and shares one of them, has seen it. I
 
 A server remembers from its start, or from its predecessor's if it finds that one's file in `/dev/shm`. Without the file it serves at once, and only cannot speak for the time before.
 
+A successor inherits a view and no seat, so it holds nothing until a client claims it. Beside a running cache, its view brings in another lineage only if it was in use while that cache already listed the server. So a restart still gives a server to another cache.
+
 Three things are kept from before, because fixed bugs need them: sparing a server that a stray list leaves out, lineages that keep two caches apart, and a service's wait before it changes a key that may have moved.
+
+### Clocks
+
+Dates are those of a hybrid logical clock, which starts at the host's wall clock and jumps to any later date that it hears. So one host that was ahead leaves its cache ahead for good.
+A successor's clock runs on from its file. But a server that starts without one, or is cut off while the others jump, dates things too early.
+So the dates of a server's own past move with each jump. And a client moves up each fact that some view lacks, by as much as the servers that have it were behind.
+Values' dates do not move, so [a silent server's return can then cost a newcomer its values](../bugs/open/bug-a-clock-that-is-ahead-can-empty-a-caches-new-server.md). By reading, so can that of a machine whose clock stood still while it was suspended.
+That is exact to the length of a pass, so a change that followed a store by less can still seem earlier. Such a pair is by clients that shared no server.
+A fact that is copied into another view after the jump [keeps its early date](../bugs/open/bug-a-clock-that-is-behind-can-let-removed-cache-values-return.md), which is an exception to property 1 without a proof.
+
+It was a wrong guess that wall clocks hardly matter: [one that was ahead gave old values](../bugs/fixed/bug-a-clock-that-was-ahead-brought-back-a-caches-old-values.md). Two other cures were weighed and not built.
+Moving all of a view's facts up at every jump would void good values whenever a host that is ahead joins. Dating all of another lineage's facts at the join would cost immutable values where clocks agree.
 
 ## What no design can do
 
@@ -58,20 +70,22 @@ Each proof is two histories in which every process that is asked has seen the sa
 | [3](../bugs/open/bug-cache-clients-that-share-no-server-keep-old-values.md) | B is dead, beside a running client of {A, B} (P71) | That client is cut off from B, and one that is cut off from A uses {B} (Q110) | Hit |
 | [4](../bugs/open/bug-an-immutable-value-outlives-a-clear-that-no-server-recalls.md) | The first history of 1 or 2, with an immutable key (R178) | The second, with a delete or clear as the change (Q108) | Hit |
 | [5](../bugs/open/bug-a-cache-of-one-server-can-empty-another.md) | B served another cache alone, and then joined A's list (P69) | The list went {A}, {B}, {A, B} (Q110) | Miss, for ordinary keys |
+| [6](../bugs/open/bug-cache-clients-that-share-no-server-keep-old-values.md) | The list {A, B} had no client, and B restarted with its file (P71) | While B was down, another host had its address, and the key was changed there under the list {B} (Q110) | Hit |
 
 In 2, A receives nothing in either history, B says nothing or has nothing to say, and the last client is new, or was paused throughout. A restart *with* the file is not covered, and costs nothing.
-Nor is a restart or death beside a running client. In 1 no file helps, since the other servers are in neither list. These two are the exceptions to property 3.
+Nor is a restart or death beside a running client. In 1 no file helps, since the other servers are in neither list. These two are the proven exceptions to property 3.
 
 In 3 a miss would let any dead server empty the cache. The two clients share no server that answers both.
+Nor do they in 6, where a miss would let any plain restart between two jobs empty it. The miss was built, and failed both tests of such restarts.
 
 One case lies between 2 and 3: the list {A, B} becomes {A} while no client runs, and B is gone. It may have been {B} in between. That writer shares no server with the last client, and an edit must move only B's keys (P74).
 Both kinds of list keep what they did before: one of addresses hits, and one of names misses.
 
-Property 2 has an exception that is no proof: [a delete that cannot be noted key by key](../bugs/open/bug-a-delete-can-cost-an-absent-cache-server-its-other-immutable-values.md).
+Three more exceptions have no proof. Property 2 fails for [a delete that cannot be noted key by key](../bugs/open/bug-a-delete-can-cost-an-absent-cache-server-its-other-immutable-values.md), property 3 for [a pause while a name moves to a silent address and clients take turns](../bugs/open/bug-a-paused-cache-server-loses-its-values-if-it-misses-an-edit-and-its-clients-end.md), and property 4 for [a roll that never rests](../bugs/open/bug-a-caches-edits-grow-dearer-in-a-roll-that-never-rests.md).
 
 ## Options
 
-Only the last was built.
+Only the last two were built.
 
 | Design | Why not |
 |---|---|
@@ -81,7 +95,8 @@ Only the last was built.
 | Dates as ages, converted at each hop | Each hop makes a fact a little later, and two clients never agree on a digest |
 | Remove each key at all its past owners, with no facts | After any edit, stores cost a second call for good. A silent owner still needs a fact |
 | The file holds only the list's digest | It would do for attestation, but would lose the removals that a silent server has missed |
-| Follow the file's view to its other servers | A restart could then no longer give a server to another cache. So a view that was inherited counts only for a client that lists all its members, or meets its lineage elsewhere |
+| Follow the file's view to its other servers | A restart could then no longer give a server to another cache. So an inherited view counts only as said above |
+| A successor inherits its predecessor's seats | It was built first. [The old cache kept the server](../bugs/fixed/bug-a-restarted-server-carried-one-caches-view-into-another.md), and a wrong file stopped its stores |
 | **Dated facts** | |
 
 ## The check
@@ -89,7 +104,7 @@ Only the last was built.
     cargo test -p lanebreak-cache --lib model_tests
 
 The model runs the real ledger and survey. It keeps the old checks for stale hits, and now also plays deletes, clears, immutable keys and files. `losses.rs` checks properties 2 and 3, with every bound at 1, at 2 and as it is.
-Its clocks all agree, and its stores are instantaneous. It found these wrong guesses:
+Its wall clocks differ in some walks, but all run at one pace. Its stores are instantaneous, and a server has one name. It found these wrong guesses:
 
 - That a gap can be closed by whoever is a member now. A witness that had forgotten was first dropped from the list, and the rest then vouched for the gap. A gap from before a departure now stays.
 - That a witness is a name. The name had been pointed at another server, with a long memory of nothing.
@@ -109,10 +124,9 @@ One client's calls, bytes and comparisons of members, and the busiest server's b
 
 | Servers | A restart | A member leaves | Server, for a restart |
 |---|---|---|---|
-| 64 | 128, 23 KB, 0.03 million | 192, 49 KB, 0.05 million | 1.6 KB |
-| 640 | 1,280, 234 KB, 0.48 million | 1,920, 492 KB, 0.84 million | 13 KB |
-| 2,400 | 4,800, 868 KB, 2.2 million | 7,200, 1.8 MB, 3.9 million | 49 KB |
-| 4,096 | 8,192, 1.5 MB, 4.1 million | 12,288, 3.1 MB, 7.2 million | 84 KB |
+| 64 | 128, 28 KB, 0.03 million | 192, 53 KB, 0.06 million | 1.6 KB |
+| 2,400 | 4,800, 1.0 MB, 2.4 million | 7,200, 2.0 MB, 4.1 million | 49 KB |
+| 4,096 | 8,192, 1.8 MB, 4.3 million | 12,288, 3.4 MB, 7.5 million | 84 KB |
 
 Comparisons have the logarithm of sorted lists on top. An edit of *d* members sends *d* times as much. A cache's very first store sends each server the whole list, which is 330 MB for 4,096.
 
@@ -135,6 +149,6 @@ So a service that is edited every two seconds, amid faults, loses two to five po
 - A list of addresses now misses in history 2, where it hit.
 - An idle client with such a list sends heartbeats.
 - Once a list has been edited, the delete of an immutable key goes to each server that may have held it. If one of those is silent, it takes a round with all servers.
-- A server writes 16 bytes to its file at each writer's heartbeat.
+- A server writes 48 bytes to its file at each writer's heartbeat.
 - Clients and servers of 0.2.0 do not work with these, and each says so.
-- **The crate did not get smaller.** Its source grew from 3,629 lines to about 4,200. The file, the clock, and removals key by key are new, and nothing that a fixed bug needs could go.
+- **The crate did not get smaller.** Its source grew from 3,629 lines to about 4,500. The file, the clock, and removals key by key are new, and nothing that a fixed bug needs could go.

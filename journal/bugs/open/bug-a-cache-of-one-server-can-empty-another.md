@@ -16,7 +16,9 @@ It looks just like one service that went from {A} to {B} to {A, B}, with a clien
 A lineage recorded the `dns:` name or the file that it began from, and caches of two sources were not joined. That mended this bug.
 But clients of one service may each have a file of their own, and last-1 then gave 97 old values of 200 again. Misses are the lesser harm, so it was taken out.
 
-A key for each cache rules it out.
+A server that was used alone and then joins a cache does the same harm, unless it has restarted. Even then it does if a new client reaches it before any running member, since its file is then all that the client knows of the cache.
+
+A key for each cache rules out the first case.
 
 ## Test
 

@@ -4,7 +4,7 @@ Found as: what is left of an independent review of 0e476101, kv-2, by the develo
 
 Kind: Lost data
 
-Users see: A cache's server that returns to the list, or to its clients, loses all its older immutable values if the others cannot say which ones were deleted meanwhile. That happens if no listed server knew of it when any immutable key was deleted, or if silent servers have missed about 500 KB of deleted keys. A list that has never been edited is not affected.
+Users see: A cache's server that returns to the list, or to its clients, loses all its older immutable values if the others cannot say which ones were deleted meanwhile. That happens if no listed server knew of it by its present name when any immutable key was deleted, or if silent servers have missed about 500 KB of deleted keys. A list that has never been edited is not affected.
 
 ## How it showed
 

@@ -4,7 +4,7 @@ Found as: what is left of [an independent review's find](../fixed/bug-a-clear-mi
 
 Kind: Wrong answers
 
-Users see: A value under an immutable key, as the connectors for vLLM and SGLang use, can come back after `clear` or `delete` has succeeded. Its server must be out of the list at that time, or not be the key's owner, and be either silent or unknown to all the listed servers. It must then be given the key again while every server that knew of the removal is silent, out of the list, or has restarted without its file in `/dev/shm`. That matters only if the value was bad, or had to be erased. A client of a service that has itself called `clear` does not get it.
+Users see: A value under an immutable key, as the connectors for vLLM and SGLang use, can come back after `clear` or `delete` has succeeded. Its server must be out of the list at that time, or not be the key's owner, and be either silent or unknown to all the listed servers. It must then be given the key again while every server that knew of the removal is silent, out of the list, or has restarted without its file in `/dev/shm`. A file does not count if its server was in no list with the returning one before. That matters only if the value was bad, or had to be erased. A client of a service that has itself called `clear` does not get it.
 
 What to do: Restart a server before you put it back. If you clear because of bad values, change the connector's tag too.
 

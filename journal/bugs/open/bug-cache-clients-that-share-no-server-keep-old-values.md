@@ -1,10 +1,10 @@
 # Cache clients that share no server do not see each other's changes
 
-Found as: an independent review, what is left of cache-1
+Found as: an independent review, what is left of cache-1; and an independent review of the new design, cache-7
 
 Kind: Wrong answers
 
-Users see: A cache client can get a value that another client has replaced or deleted, if no running server has been in both clients' caches and answers both. That happens when all servers are replaced while one client still has the old DNS record, when a fixed list is replaced and put back while no client is open, or when a partition parts two clients that have different lists. A common server that has just restarted without its file in `/dev/shm` does not count, and nor does one that another running cache has taken.
+Users see: A cache client can get a value that another client has replaced or deleted, if no running server has been in both clients' caches and answers both. That happens when all servers are replaced while one client still has the old DNS record, when a fixed list is replaced and put back while no client is open, or when a partition parts two clients that have different lists. A common server that has just restarted without its file in `/dev/shm` does not count, and nor does one that another running cache has taken. Nor does a common address, if another host had it for a time and the first then came back with its old file.
 
 What to do: Use keys that name their contents, so that no value needs replacing, as the connectors for vLLM and SGLang do. Otherwise replace servers a few at a time, and restart a server before you put it back.
 
@@ -29,9 +29,12 @@ A server that restarts with nothing is a new one. If a client with another list 
 Having every new cache's first ordinary store wait 1.5 s would close that. It was not built.
 If the other list has a running cache of its own, the history is just that of [two caches with one reused address](../fixed/bug-two-caches-emptied-each-other-over-one-reused-address.md), which must not be joined.
 
+A successor's file speaks for the time in which it was down. If another host had its address then, a client of that host alone has changed keys unseen (cache-7).
+A successor that remembers only from its own start was built, and cured that. But every plain restart between two jobs then cost the other servers their ordinary values, so it was taken out ([proof 6](../../decisions/a-caches-past-is-dated-facts.md#what-no-design-can-do)).
+
 Clients that began one cache at the same moment with different lists used to count as two caches. A lineage now counts as the client's own if one of its founders has a seat there.
 
 ## Test
 
 `a_client_that_never_hears_that_all_members_were_replaced_leaves_no_old_value` in `crates/cache/tests/histories.rs`. Outside the mark, the old values must go as soon as one client stores with all the servers of both.
-The model has `a_server_that_restarts_with_nothing_into_another_list_leaves_no_stale_hit`.
+The model has `a_server_that_restarts_with_nothing_into_another_list_leaves_no_stale_hit` and `an_old_file_does_not_vouch_for_a_time_in_which_another_host_had_its_address`.
