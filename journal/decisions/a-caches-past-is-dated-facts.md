@@ -144,7 +144,7 @@ The share of loads that hit, in the review's random histories of 45 s, which hav
 | A service | 43, 43, 52, 48 | 38, 41, 49, 43 | 29, 25, 23, 14 | 37, 29, 26, 23 |
 | A service whose clients lag | 65, 51, 58, 58 | 64, 49, 60, 55 | 9, 24, 13, 15 | 10, 28, 13, 18 |
 
-So a service that is edited every two seconds, amid faults, loses two to five points of its hits. That was not traced. For speed, run `cargo run --release -p lanebreak-cache --example speed`.
+So a service that is edited every two seconds, amid faults, loses two to five points of its hits. That was not traced. [In speed](../runs/what-the-first-fixes-cost.md), single keys and large values are level, and batches of small keys may be 17% slower.
 
 - A list of addresses now misses in history 2, where it hit.
 - An idle client with such a list sends heartbeats.

@@ -4,6 +4,7 @@
 
 - [A review of pins, reruns and served key files](a-review-of-pins-and-reruns.md)
 - [A review of the second fixes to followed files, certificates and TCP](a-review-of-second-fixes.md)
+- [A review of the cache's dated facts](a-review-of-the-caches-dated-facts.md)
 - [A review of the fixes of loans, TCP, names and one-way messages](a-review-of-the-fixes-of-loans-tcp-and-names.md)
 - [A review of the fixes to certificates](a-review-of-the-fixes-to-certificates.md)
 - [A review of the fixes to streams and connectors](a-review-of-the-fixes-to-streams-and-connectors.md)

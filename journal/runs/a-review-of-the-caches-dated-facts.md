@@ -50,7 +50,7 @@ So none of the four properties holds in full: each has an exception that no proo
 | A death between two clients of a list of addresses is now an expected failure | Weaker, and R182 with it. Proof 2 covers it |
 | Waits of 2 s for 1.5 s; the unaware client's fixed list; the reader's exact count; the handlers of delete and clear | As strict |
 | The model excuses a witness that is silent or has left | Looser. The open entry on clients that share no server describes those histories |
-| The ignored long walks have 20,000 seeds for 100,000 | Looser |
+| The ignored long walks have 20,000 seeds for 100,000 | Looser. They have their 100,000 again, but have not been run that far |
 | The exhaustion trials do not judge the other caller after a stall | Looser only on a stalled machine |
 
 ## Leads

@@ -344,19 +344,19 @@ fn a_restarted_server_that_a_cut_off_client_takes_for_a_new_cache_gives_no_stale
 fn many_more_long_histories_of_a_service_give_no_stale_hit() {
     [true, false]
         .into_iter()
-        .for_each(|is_anchored| check_walks(2_000..20_000, Origin::Service, is_anchored));
+        .for_each(|is_anchored| check_walks(2_000..100_000, Origin::Service, is_anchored));
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn many_more_long_histories_of_one_list_of_names_give_no_stale_hit() {
-    check_walks(2_000..20_000, Origin::Names, false);
+    check_walks(2_000..100_000, Origin::Names, false);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn many_more_long_histories_of_lists_that_disagree_give_no_stale_hit() {
-    for (origin, seed) in (2_000..20_000).flat_map(|seed| [(Origin::Names, seed), (Origin::Addresses, seed)])
+    for (origin, seed) in (2_000..100_000).flat_map(|seed| [(Origin::Names, seed), (Origin::Addresses, seed)])
     {
         walk_in(seed, origin, true, |it| it.excuses_lineages = true)
             .unwrap_or_else(|error| panic!("{origin:?}, seed {seed}: {error}"));
