@@ -116,7 +116,8 @@ impl Ledger {
     /// Whether the holder of `permit` may change `key`.
     pub fn allows(&self, permit: Permit, key: &[u8]) -> bool {
         let view = &self.tenure.view;
-        let has_kept = |seat| view.floor(seat, key, permit.checked_at) == permit.checked_at;
+        // While a seat is spared no fact voids its values, but its keys are another's.
+        let has_kept = |seat| view.floor(seat, key, view.date(&Fact::Listed(seat))) <= permit.checked_at;
         view.owner(key).is_some_and(|seat| self.seats.contains(&seat) && has_kept(seat))
     }
 

@@ -330,6 +330,11 @@ fn a_server_that_restarts_with_nothing_into_another_list_leaves_no_stale_hit() {
 }
 
 #[test]
+fn a_name_that_moves_and_returns_within_a_writers_lease_gives_no_stale_hit() {
+    walk(7_065, Origin::Names, true).unwrap();
+}
+
+#[test]
 fn former_members_whose_views_have_dropped_each_other_let_a_round_end() {
     walk(9_859, Origin::Service, false).unwrap();
 }
