@@ -12,3 +12,4 @@ Each showed in a long run, and none has been traced to a cause. When one is repr
 | Streams whose own endpoint closed now and then ended `SessionLost`, or a bare "unknown". It did not repeat alone | An independent review of version 0.2 | |
 | On 256 overloaded VMs, calls ended late, calls between healthy hosts failed, and one push of 256 gave up on a live server | [256 machines](256-machines.md) | [An overloaded mesh takes calls faster than it ends them](../bugs/open/bug-an-overloaded-mesh-never-shuts-its-door.md) |
 | With `silence=3`, two pauses of a server of 2.8 s, 0.1 s apart, ended a stream in 3 trials of 12. It could not be forced | [A review of the fixes to streams](a-review-of-the-fixes-to-streams-and-connectors.md) | |
+| On loopback, a pull of 32 MB by an endpoint with `link_gbps=0.2` took 0.07 s where the rate needs 1.3 s: in 21 of 24 pulls on 0e476101, and 14 of 24 since. A server's first pull was seldom so quick. Tests that count on that setting to slow a pull can fail by chance | [A run of all tests](tests-that-could-fail-by-chance.md#two-that-failed-in-a-run-of-all-tests) | |

@@ -57,3 +57,12 @@ The first form knew the connection by its 44 bytes of handshake. Requests for an
 `scripts/test` gives each of these tests cores of its own.
 
 `lab/networks` and `the_transports_over_udp..` still have no excuse for a stall. One of about two seconds, which is a call's whole time, would fail them.
+
+## Two that failed in a run of all tests
+
+Each had passed two such runs before.
+
+| Test | Cause | Change |
+|---|---|---|
+| `a_child_of_fork_keeps_no_connection_that_is_still_in_its_handshake` | It counted new sockets from before the server's thread had started. The two too many were most likely that thread's runtime's | It first waits for a greeting. The count is the same. 30 of 30 runs passed |
+| `test_a_pull_gets_one_version_though_its_server_is_forked_anew` | Its pull was over before the first report, so it could not be stopped half way. `link_gbps` [does not slow every pull](faults-that-have-no-test.md), on 0e476101 either | It sets its scene again if that happens, and fails after 20 tries. What it asserts is the same |

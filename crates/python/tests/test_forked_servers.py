@@ -32,13 +32,16 @@ SUPERVISOR = """
     os.kill(child, signal.SIGKILL)
 """
 # It stops its own process once the transfer has begun, and ends the transfer when it is continued.
+# If the transfer was over before its first report, it exits with this status instead.
+TOO_QUICK = 75
 STALLING = """
     import os, signal, sys, lanebreak
     stops = [signal.SIGSTOP]
 
     def stall(progress):
         if progress.done_bytes and stops:
-            assert progress.done_bytes < progress.total_bytes
+            if progress.done_bytes == progress.total_bytes:
+                os._exit(75)
             os.kill(os.getpid(), stops.pop())
 
     with lanebreak.Endpoint(link_gbps=0.2) as endpoint:
@@ -79,12 +82,19 @@ def wait_until_stopped(process):
 
 
 def test_a_pull_gets_one_version_though_its_server_is_forked_anew(forked_server):
-    forked_server.restart("memory A")
-    with program(STALLING, forked_server.address, "pull") as puller:
-        wait_until_stopped(puller)
-        forked_server.restart("memory B")
-        puller.send_signal(signal.SIGCONT)
-        assert puller.stdout.read() == "b'B'\n"
+    # `link_gbps` does not slow every pull, and one that is over shows nothing.
+    for _ in range(20):
+        forked_server.restart("memory A")
+        with program(STALLING, forked_server.address, "pull") as puller:
+            state = os.waitid(os.P_PID, puller.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            if (state.si_code, state.si_status) == (os.CLD_EXITED, TOO_QUICK):
+                continue
+            assert state.si_code == os.CLD_STOPPED
+            forked_server.restart("memory B")
+            puller.send_signal(signal.SIGCONT)
+            assert puller.stdout.read() == "b'B'\n"
+            return
+    pytest.fail("no pull was stopped half way")
 
 
 def test_a_stalled_push_is_fenced_though_its_server_is_forked_anew(forked_server, client, tmp_path):

@@ -165,9 +165,15 @@ fn a_child_of_fork_keeps_no_connection_that_is_still_in_its_handshake() {
                 targets.map(|it| it.display().to_string()).filter(|it| it.starts_with("socket:")),
             )
         };
+        let greeted = || {
+            let mut stream = TcpStream::connect(SERVER).unwrap();
+            stream.write_all(&[0x21]).and_then(|()| stream.read_exact(&mut [0; 2])).unwrap();
+            stream
+        };
+        // The server's thread makes sockets of its own as it starts, and has started once it has greeted anybody.
+        let _first = greeted();
         let before = sockets();
-        let mut stream = TcpStream::connect(SERVER).unwrap();
-        stream.write_all(&[0x21]).and_then(|()| stream.read_exact(&mut [0; 2])).unwrap();
+        let _stream = greeted();
         // Of the connection's two ends, the child has only the test's own.
         assert!(forked_child_finishes(|| assert_eq!(sockets().difference(&before).count(), 1)));
     });
